@@ -290,6 +290,55 @@ tests:
             exp_annotations:
               summary: "The seats at ams have little credibility. It may be captured."
 
+  - name: a surge of blocks is told at once, and a restart or one node's word is none
+    interval: 1m
+    input_series:
+      - {series: 'repmesh_blocks_begun_total{job="repmesh", instance="a"}', values: 0+5x59 3300x20}
+      - {series: 'repmesh_blocks_begun_total{job="repmesh", instance="b"}', values: 9000+5x29 0+5x29 3150x20}
+      - {series: 'repmesh_blocks_begun_total{job="repmesh", instance="c"}', values: 0x29 90000x50}
+      - {series: 'repmesh_state{job="repmesh", instance="a", state="fresh"}', values: 1x80}
+      - {series: 'repmesh_state{job="repmesh", instance="b", state="fresh"}', values: 1x80}
+      - {series: 'repmesh_state{job="repmesh", instance="c", state="fresh"}', values: 1x80}
+    alert_rule_test:
+      - {alertname: RepmeshBlockSurge, eval_time: 31m}
+      - alertname: RepmeshBlockSurge
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: repmesh}
+            exp_annotations:
+              summary: "Far more blocks begin than usual. Run: repmesh blocks. If a rule is at fault: repmesh policy pause"
+      - {alertname: RepmeshBlockSurge, eval_time: 70m}
+
+  - name: a mesh that always blocks much has no surge
+    interval: 1m
+    input_series:
+      - {series: 'repmesh_blocks_begun_total{job="repmesh", instance="a"}', values: 0+500x400}
+      - {series: 'repmesh_state{job="repmesh", instance="a", state="fresh"}', values: 1x400}
+    alert_rule_test:
+      - {alertname: RepmeshBlockSurge, eval_time: 390m}
+
+  - name: a pause and a promotion are told while they last
+    interval: 1m
+    input_series:
+      - {series: 'repmesh_policy_paused{job="repmesh", instance="a"}', values: 0 1 0 0}
+      - {series: 'repmesh_policy_promoted{job="repmesh", instance="a"}', values: 0 0 1 0}
+      - {series: 'repmesh_state{job="repmesh", instance="a", state="fresh"}', values: 1x3}
+    alert_rule_test:
+      - alertname: RepmeshBlocksPaused
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: repmesh}
+            exp_annotations:
+              summary: "The policy has paused new blocks. See who did: repmesh policy list"
+      - {alertname: RepmeshBlocksPaused, eval_time: 2m}
+      - alertname: RepmeshWatchesPromoted
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: repmesh}
+            exp_annotations:
+              summary: "The policy lets a few sites block without a quorum. See who did: repmesh policy list"
+      - {alertname: RepmeshWatchesPromoted, eval_time: 3m}
+
   - name: a shared mistake is told once most fresh nodes see it, and until it is over
     interval: 1m
     input_series:

@@ -195,6 +195,35 @@ groups:
         annotations:
           summary: "More seats share a mistake than can be liars. Look for spoofed traffic or a faulty rule."
 
+      # Over 200 in 5 minutes, and 5 times what the 6 hours before brought in as long.
+      - alert: RepmeshBlockSurge
+        expr: |
+          quantile by (job) (0.5,
+            (
+              (increase(repmesh_blocks_begun_total[5m]) > bool 200)
+              * (
+                increase(repmesh_blocks_begun_total[5m]) > bool (
+                  5 * 300 * rate(repmesh_blocks_begun_total[6h] offset 5m) or 0 * repmesh_blocks_begun_total
+                )
+              )
+            ) and ignoring (state) repmesh:counted_view
+          ) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Far more blocks begin than usual. Run: repmesh blocks. If a rule is at fault: repmesh policy pause"
+
+      - alert: RepmeshBlocksPaused
+        expr: quantile by (job) (0.5, repmesh_policy_paused and ignoring (state) repmesh:counted_view) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The policy has paused new blocks. See who did: repmesh policy list"
+
+      - alert: RepmeshWatchesPromoted
+        expr: quantile by (job) (0.5, repmesh_policy_promoted and ignoring (state) repmesh:counted_view) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The policy lets a few sites block without a quorum. See who did: repmesh policy list"
+
       - alert: RepmeshLogForked
         # Without a sample of an hour ago, any fork may be new.
         expr: |

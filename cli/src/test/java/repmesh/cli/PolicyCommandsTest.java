@@ -259,6 +259,53 @@ final class PolicyCommandsTest {
   }
 
   @Test
+  void aListOfPartnersIsAllowedForItsTimeAndNeverDeniedByAForgottenFlag() throws IOException {
+    Path file = Files.write(folder.resolve("partners"), List.of(NETWORK, "10.1.0.0/24"));
+    policy("import", file, "--allow", "--for", "1h").succeeds();
+    held.addAll(posted);
+    policy("import", file, "--list", "partners").failsWith(1, "with --allow");
+    policy("import", file).failsWith(2, "--list");
+
+    Files.write(file, List.of("10.1.0.0/24"));
+    policy("import", file, "--allow", "--for", "2h").succeeds();
+    held.addAll(posted);
+
+    for (int minutes : List.of(0, 90, 121)) {
+      long millis = now.plusSeconds(60L * minutes).toEpochMilli();
+      assertThat(new HeldPolicy(held, PolicyKeys.of(roster), millis).view().allowed())
+          .isEqualTo(minutes > 120 ? List.of() : List.of(Prefix.parse("10.1.0.0/24")));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "pause",
+        "pause --for 2d",
+        "pause --for 0s",
+        "pause --for 1m --end",
+        "promote --for 1h",
+        "promote --min-sites 3",
+        "promote --min-sites 2 --for 1h",
+        "promote --min-sites 4 --for 1h",
+        "promote --min-sites 3 --for 121m",
+        "lift",
+        "lift 10.0.0.0/8",
+        "lift 10.0.0.1/24",
+        "lift 10.0.0.0/24 --since 1h",
+        "lift --since 2999-01-01T00:00:00Z",
+        "lift --since 9999999d",
+        "lift --since yesterday"
+      })
+  void aBadInterventionSignsNothing(String words) {
+    Path draft = folder.resolve("draft.json");
+    policy((Object[]) words.split(" ", -1)).failsWith(2, "repmesh");
+    policy((Object[]) (words + " --draft " + draft).split(" ", -1)).failsWith(2, "repmesh");
+    assertThat(posted).isEmpty();
+    assertThat(draft).doesNotExist();
+  }
+
+  @Test
   void aNoteIsSignedAsTypedOrRefused() throws IOException {
     String note = "@" + Files.writeString(folder.resolve("carol"), "secret");
     policy("allow", NETWORK, "--note", note).succeeds();

@@ -134,6 +134,7 @@ final class Pool implements Certification.Listener {
   void heard(Page page, List<Entry> entries) {
     certification.heard(page, entries);
     recalled.heard(page);
+    decisions.heard(entries);
     if (page.reporter() == self) {
       reached(entries, Milestone.SENT);
     }
@@ -184,6 +185,7 @@ final class Pool implements Certification.Listener {
     decisions.tick(isTallied);
     // While reviews wait, the last conclusion stands until its deadline.
     if (hasOwnVerdicts
+        && (condition() == Condition.FRESH || !decisions.isBehindThePolicy())
         && (!hasBacklog() || (condition() == Condition.FRESH && !freshness.mayDecideAsTheMesh()))) {
       freshness.conclude(!decisions.hasUnsureBlock());
     }
@@ -197,6 +199,7 @@ final class Pool implements Certification.Listener {
     if (mayDecide()) {
       decide(!hasMore);
       decisions.reviewOverdue(!hasMore);
+      hasMore |= decisions.step();
       expireFreshness();
       hasMore |= recalled.hasMore() || hasBacklog();
     }

@@ -53,7 +53,7 @@ public final class FeedCommand implements Callable<Integer> {
       names = "--states",
       split = ",",
       paramLabel = "STATE",
-      defaultValue = "block,local,denied,early,limit",
+      defaultValue = "block,local,denied,early,limit,paused",
       description = "Tell of prefixes that enter or leave these. Default: ${DEFAULT-VALUE}.")
   private List<State> states;
 

@@ -21,6 +21,7 @@ import repmesh.cli.print.Table;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.entry.Prefix;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -34,6 +35,7 @@ import tools.jackson.databind.node.ObjectNode;
     footer = {
       "  repmesh blocks",
       "  repmesh blocks --within 198.51.0.0/16 --all",
+      "  repmesh blocks --state watch --min-sites 3",
       "  repmesh blocks --json | jq -r '.blocks[].prefix'"
     })
 public final class BlocksCommand implements Callable<Integer> {
@@ -48,8 +50,15 @@ public final class BlocksCommand implements Callable<Integer> {
   private static final List<Section> SECTIONS =
       List.of(
           new Section("early", "Blocked early at this node, short of a quorum:", "early block"),
+          new Section("paused", "Not enforced while the policy's pause lasts:", "paused block"),
           new Section("limited", "Rate-limited at this node, not blocked:", "limit"),
           new Section("denied", "Denied by the policy:", "denied network"));
+
+  /** The list that has each state. */
+  private static final Map<String, String> FIELDS =
+      Map.of(
+          "block", "blocks", "local", "local", "early", "early", "paused", "paused", "limit",
+          "limited", "denied", "denied");
 
   @Spec private CommandSpec command;
 
@@ -73,6 +82,18 @@ public final class BlocksCommand implements Callable<Integer> {
   @Option(names = "--allowed", description = "Also pooled blocks that the allowlist overrides.")
   private boolean allowed;
 
+  @Option(
+      names = "--state",
+      paramLabel = "STATE",
+      description = "Only those in it: block, local, early, paused, limit, denied or watch.")
+  private @Nullable String state;
+
+  @Option(
+      names = "--min-sites",
+      paramLabel = "K",
+      description = "With --state watch: only what so many sites accuse.")
+  private @Nullable Integer leastSites;
+
   @Mixin private RunningNode node;
   @Mixin private Result result;
 
@@ -83,6 +104,18 @@ public final class BlocksCommand implements Callable<Integer> {
     }
     int most = limit != null ? limit : all || result.isJson() ? Integer.MAX_VALUE : SCREENFUL;
     Prefix network = network();
+    if (state != null && !state.equals("watch") && !FIELDS.containsKey(state)) {
+      throw new ParameterException(
+          command.commandLine(), "--state is block, local, early, paused, limit, denied or watch.");
+    }
+    if (leastSites != null && (leastSites < 1 || !"watch".equals(state))) {
+      throw new ParameterException(
+          command.commandLine(), "Give --min-sites from 1 up, with --state watch.");
+    }
+    if ("watch".equals(state)) {
+      new WatchReport(node, leastSites == null ? 1 : leastSites, network, most).print(result);
+      return 0;
+    }
     JsonNode answer =
         most <= MOST_NEWEST && !allowed
             ? node.getJson(
@@ -90,8 +123,24 @@ public final class BlocksCommand implements Callable<Integer> {
                     + most
                     + (network == null ? "" : "&within=" + network))
             : newest(node.getJson("/v1/blocks?local=true&allowed=" + allowed), network, most);
-    result.print(result.isJson() ? "" : text(answer) + comparison(answer), answer);
+    if (state == null) {
+      result.print(result.isJson() ? "" : text(answer) + comparison(answer), answer);
+    } else {
+      printOnly(FIELDS.getOrDefault(state, state), answer);
+    }
     return 0;
+  }
+
+  private void printOnly(String field, JsonNode answer) {
+    boolean stale = answer.required("stale").asBoolean();
+    long total = answer.path(field.equals("blocks") ? "total" : field + "_total").asLong(0);
+    ObjectNode only = JsonNodeFactory.instance.objectNode().put("stale", stale).put("total", total);
+    JsonNode rows = only.putArray("blocks").addAll(answer.path(field).valueStream().toList());
+    result.print(
+        result.isJson()
+            ? ""
+            : (stale ? Show.STALE + System.lineSeparator() : "") + list(rows, total, "block"),
+        only);
   }
 
   private String comparison(JsonNode answer) throws IOException, InterruptedException {

@@ -24,6 +24,7 @@ import repmesh.core.log.entry.Prefix;
 import repmesh.core.policy.HeldPolicy;
 import repmesh.core.policy.PolicyChange;
 import repmesh.core.policy.PolicyKeys;
+import repmesh.core.policy.PolicyView;
 import repmesh.core.policy.SignedChange;
 import repmesh.core.roster.Verifier;
 import repmesh.node.config.ConfigException;
@@ -37,15 +38,21 @@ import tools.jackson.databind.JsonNode;
 /** {@code repmesh policy}: what every node allows and denies, whatever the mesh has found. */
 @Command(
     name = "policy",
-    subcommands = OutcomeCommand.class,
+    subcommands = {
+      PauseCommand.class,
+      LiftCommand.class,
+      PromoteCommand.class,
+      OutcomeCommand.class
+    },
     description =
-        "Allow or deny networks at every node, or say how they turned out, with the fleet's signed policy.",
+        "Allow, deny, pause or lift blocks at every node, with the fleet's signed policy.",
     footerHeading = "%nExamples:%n",
     footer = {
       "  repmesh policy allow 198.51.100.64/26 --for 8h --note 'ticket 4711' --with on-call.key",
       "  repmesh policy deny 203.0.113.0/24 --for 7d --with alice.key --draft deny.json",
       "  repmesh policy sign deny.json --with bob.key",
       "  repmesh policy publish deny.json",
+      "  repmesh policy pause --for 30m --with on-call.key",
       "  repmesh policy list"
     })
 public final class PolicyCommand {
@@ -120,6 +127,22 @@ public final class PolicyCommand {
       } else {
         save(file, draft, result);
       }
+    }
+
+    /** Ends the pauses or the promotion. One key alone ends only its own. */
+    void end(String kind, String note, RunningNode node, Result result)
+        throws IOException, InterruptedException {
+      PolicyDrafting drafting = begin(node, null);
+      List<PolicyView.InForce> inForce = drafting.policy().view().interventions().ofKind(kind);
+      if (inForce.isEmpty()) {
+        throw new ConfigException(
+            "no %s is in force; see `repmesh policy list`"
+                .formatted(kind.replace("promote", "promotion")));
+      }
+      if (inForce.stream().noneMatch(it -> drafting.isOwnAlone(it.change()))) {
+        needSeveralFor("end what others have signed");
+      }
+      finish(drafting, drafting.removal(kind, isAlone(), note), node, result);
     }
 
     ParameterException misuse(String advice) {
@@ -263,16 +286,24 @@ public final class PolicyCommand {
 
   @Command(
       name = "import",
-      description = "Deny what a list such as Spamhaus DROP names, and end what it no longer does.")
+      description = "Deny or allow what a list names, and end what it no longer does.")
   void importList(
       @Parameters(paramLabel = "FILE", description = "A network or an address on each line.")
           Path file,
       @Option(
               names = "--list",
-              required = true,
               paramLabel = "NAME",
-              description = "The same at each import of this list.")
-          String name,
+              description =
+                  "The same at each import of this list. Default with --allow: the file's name.")
+          @Nullable String list,
+      @Option(names = "--allow", description = "It is a list of partners. Default: a blocklist.")
+          boolean allows,
+      @Option(
+              names = "--for",
+              paramLabel = "DURATION",
+              converter = DurationConverter.class,
+              description = "Such as 7d. Each import starts it again. Default: for good.")
+          @Nullable Duration duration,
       // Ends a whole list at once. Off, since a failed download leaves an empty file too. Use it to
       // give a list up. Not measured; no journal entry.
       @Option(
@@ -283,7 +314,11 @@ public final class PolicyCommand {
       @Mixin RunningNode node,
       @Mixin Result result)
       throws IOException, InterruptedException {
-    signing.needSeveralFor("deny");
+    signing.needSeveralFor("import a list");
+    if (list == null && !allows) {
+      throw signing.misuse("Name the list: --list NAME.");
+    }
+    String name = list != null ? list : String.valueOf(file.getFileName());
     if (!name.matches("[\\w.-]{1,64}")) {
       throw signing.misuse("--list is a short name of letters, digits, dots and dashes.");
     }
@@ -293,7 +328,8 @@ public final class PolicyCommand {
           file + " names no network. If its download did not fail, add --allow-empty");
     }
     PolicyDrafting drafting = signing.beginComplete(node);
-    List<PolicyChange> changes = new ListImport(name, drafting, result::warn).changesTo(networks);
+    List<PolicyChange> changes =
+        new ListImport(name, allows, duration, drafting, result::warn).changesTo(networks);
     if (changes.isEmpty()) {
       result.print("There is nothing to change.", Map.of("changes", changes));
     } else {
@@ -305,6 +341,7 @@ public final class PolicyCommand {
   void show(
       @Parameters(paramLabel = "FILE", description = "A draft.") Path draft, @Mixin Result result) {
     PolicyFile file = checked(draft);
+    PolicyReport.cautions(file).forEach(result::warn);
     result.print(PolicyReport.table(file), Map.of("changes", PolicyReport.json(file)));
   }
 
@@ -318,7 +355,9 @@ public final class PolicyCommand {
               description = "Your policy key.")
           Path keyFile,
       @Mixin Result result) {
-    save(checked(draft).signedBy(KeyFile.read(keyFile)), draft, result);
+    PolicyFile file = checked(draft);
+    PolicyReport.cautions(file).forEach(result::warn);
+    save(file.signedBy(KeyFile.read(keyFile)), draft, result);
   }
 
   @Command(description = "Hand a signed draft to any node. Returns once it is durable.")
@@ -350,6 +389,7 @@ public final class PolicyCommand {
             held,
             PolicyKeys.of(known.roster()))
         .forEach(result::warn);
+    PolicyReport.cautions(timely).forEach(result::warn);
     send(timely, mayRevive, node, result);
   }
 

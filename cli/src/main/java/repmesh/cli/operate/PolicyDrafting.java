@@ -19,11 +19,13 @@ import repmesh.core.policy.PolicyChange;
 import repmesh.core.policy.PolicyKeys;
 import repmesh.core.policy.SeatAddresses;
 import repmesh.core.policy.SignedChange;
+import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Signer;
 import repmesh.node.config.ConfigException;
 import repmesh.node.config.KeyFile;
 import repmesh.node.config.PolicyFile;
+import repmesh.node.config.RosterRules;
 import repmesh.node.crypto.Ed25519;
 
 /** Writes and signs changes, by what one node knows of the roster, the time and the policy. */
@@ -50,7 +52,7 @@ final class PolicyDrafting {
     nowMillis = known.nowMillis();
     for (SignedChange signed : held.changes()) {
       PolicyChange change = signed.change();
-      String topic = (change.prefix() == null ? change.kind() : "") + change.subject();
+      String topic = change.topic();
       newestMillis.merge(topic, change.timeMillis(), Math::max);
       lastPlaceMillis.merge(topic, change.placeMillis(), Math::max);
     }
@@ -93,9 +95,80 @@ final class PolicyDrafting {
   }
 
   boolean hasAllowedAlone() {
-    return held().stream()
-        .map(SignedChange::change)
-        .anyMatch(it -> it.onCall() && it.author().equals(signers.getFirst().key()));
+    return held().stream().map(SignedChange::change).anyMatch(this::isOwnAlone);
+  }
+
+  boolean isOwnAlone(PolicyChange change) {
+    return change.onCall() && change.author().equals(signers.getFirst().key());
+  }
+
+  long siteCount() {
+    return roster.listed().stream().map(Reporter::site).distinct().count();
+  }
+
+  long nowMillis() {
+    return nowMillis;
+  }
+
+  PolicyChange pause(boolean onCall, Duration duration, String note) {
+    long timeMillis = timeFor(PolicyChange.PAUSE);
+    return new PolicyChange(
+        PolicyChange.PAUSE,
+        PolicyChange.ALL_SITES,
+        signers.getFirst().key(),
+        onCall,
+        timeMillis,
+        timeMillis + duration.toMillis(),
+        0,
+        note,
+        "");
+  }
+
+  /** It replaces the one before. */
+  PolicyChange promotion(int sites, Duration duration, String note) {
+    long timeMillis = timeFor(PolicyChange.PROMOTE);
+    return new PolicyChange(
+        PolicyChange.PROMOTE,
+        sites + " sites",
+        signers.getFirst().key(),
+        false,
+        timeMillis,
+        timeMillis + duration.toMillis(),
+        timeMillis - 1,
+        note,
+        "");
+  }
+
+  /** It outlasts by a day the blocks that are known, and those that may yet be certified. */
+  PolicyChange lift(String subject, long lastEndMillis, String note) {
+    long timeMillis = Math.max(nowMillis, keys.floorMillis());
+    long endMillis = Math.max(lastEndMillis, timeMillis + RosterRules.of(roster).spanMillis());
+    return new PolicyChange(
+        PolicyChange.LIFT,
+        subject,
+        signers.getFirst().key(),
+        false,
+        timeMillis,
+        endMillis + PolicyChange.DAY_MILLIS,
+        0,
+        note,
+        "");
+  }
+
+  /** Of the pauses, or of the promotion. */
+  PolicyChange removal(String kind, boolean onCall, String note) {
+    long timeMillis = timeFor(kind);
+    long untilMillis = onCall ? timeMillis + PolicyChange.DAY_MILLIS : PolicyChange.FOR_GOOD;
+    return new PolicyChange(
+        PolicyChange.REMOVE,
+        kind,
+        signers.getFirst().key(),
+        onCall,
+        timeMillis,
+        untilMillis,
+        timeMillis - 1,
+        note,
+        "");
   }
 
   void checkHoldsNoSeat(List<Prefix> networks) {
@@ -157,7 +230,7 @@ final class PolicyDrafting {
    * It is dated after the others on its prefix, so that it corrects them, and ends by that date.
    */
   PolicyChange outcome(Prefix prefix, boolean attack, Instant from, Instant to, String note) {
-    long timeMillis = timeFor(PolicyChange.OUTCOME + prefix);
+    long timeMillis = timeFor(PolicyChange.OUTCOME + " " + prefix);
     Instant now = Instant.ofEpochMilli(timeMillis);
     if (from.isAfter(now)) {
       throw new ConfigException("--from is ahead of the mesh's time, which is " + now);
@@ -179,8 +252,8 @@ final class PolicyDrafting {
         signedByNoneOf(exceptSignedBy), signers.getFirst().key(), roster.version());
   }
 
-  /** A change for good that replaces only the changes with its note. */
-  PolicyChange changeOfList(String kind, Prefix prefix, String note) {
+  /** It replaces only the changes with its note. With no duration it is for good. */
+  PolicyChange changeOfList(String kind, Prefix prefix, @Nullable Duration duration, String note) {
     String subject = prefix.toString();
     return new PolicyChange(
         kind,
@@ -188,7 +261,7 @@ final class PolicyDrafting {
         signers.getFirst().key(),
         false,
         timeFor(subject),
-        PolicyChange.FOR_GOOD,
+        duration == null ? PolicyChange.FOR_GOOD : timeFor(subject) + duration.toMillis(),
         lastPlaceMillis.getOrDefault(subject, 0L),
         note,
         PolicyChange.OF_ITS_LIST);

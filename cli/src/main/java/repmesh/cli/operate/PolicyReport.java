@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import repmesh.cli.print.Show;
 import repmesh.cli.print.Table;
 import repmesh.core.log.entry.Prefix;
@@ -42,9 +43,14 @@ final class PolicyReport {
 
   static String entries(JsonNode policy) {
     var table = new Table("PREFIX", "POLICY", "SINCE", "UNTIL", "AUTHOR", "SIGNERS", "NOTE");
-    for (JsonNode entry : policy.required("entries")) {
+    List<JsonNode> all =
+        Stream.concat(
+                policy.path("interventions").valueStream(),
+                policy.required("entries").valueStream())
+            .toList();
+    for (JsonNode entry : all) {
       table.row(
-          entry.required("prefix").asString(),
+          entry.required(entry.has("prefix") ? "prefix" : "subject").asString(),
           entry.required("kind").asString(),
           Show.time(entry.required("since")),
           Show.until(entry),
@@ -57,13 +63,21 @@ final class PolicyReport {
           entry.required("note").asString());
     }
     return (policy.required("stale").asBoolean() ? Show.STALE + System.lineSeparator() : "")
-        + (policy.required("entries").isEmpty() ? "The policy is empty." : table);
+        + (all.isEmpty() ? "The policy is empty." : table);
   }
 
   /** The entries that keep a lone deny or removal from having its effect, in sentences. */
   static List<String> warnings(PolicyFile file, JsonNode policy) {
     PolicyChange change = file.changes().getFirst().change();
     Prefix changed = change.prefix();
+    if (change.isIntervention() && change.kind().equals(PolicyChange.REMOVE)) {
+      return policy
+          .path("interventions")
+          .valueStream()
+          .filter(it -> it.required("kind").asString().equals(change.subject()))
+          .map(it -> "Another still stands: " + it.required("summary").asString())
+          .toList();
+    }
     if (file.changes().size() > 1 || changed == null) {
       return List.of();
     }
@@ -112,6 +126,14 @@ final class PolicyReport {
         .map(it ->
             "this will end the %s of %s by %s for good"
                 .formatted(it.kind(), it.subject(), keys.nameOf(it.author())))
+        .toList();
+  }
+
+  /** What everyone who signs must know. */
+  static List<String> cautions(PolicyFile file) {
+    return file.changes().stream()
+        .filter(it -> it.change().kind().equals(PolicyChange.PROMOTE))
+        .map(it -> PromoteCommand.caution(it.change().subject()))
         .toList();
   }
 

@@ -97,13 +97,16 @@ public final class StatusCommand implements Callable<Integer> {
         .row("disk", repair(status))
         .row(
             "prefixes",
-            "%,d blocked, %,d watched, %,d blocked here alone, %,d early, %,d limited"
+            "%,d blocked, %,d watched, %,d blocked here alone, %,d early, %,d limited%s"
                 .formatted(
                     mesh.required("blocks").asLong(),
                     mesh.required("watched").asLong(),
                     mesh.required("local").asLong(),
                     mesh.path("early").asLong(0),
-                    mesh.path("limited").asLong(0)))
+                    mesh.path("limited").asLong(0),
+                    mesh.path("paused").asLong(0) == 0
+                        ? ""
+                        : ", %,d PAUSED".formatted(mesh.path("paused").asLong(0))))
         .row("threshold", Show.percent(status.required("threshold")))
         .row(
             "mesh",

@@ -103,7 +103,8 @@ public final class WhyCommand implements Callable<Integer> {
   /** Each prefix is decided by itself, so one that is not blocked may hold some that are. */
   private void addBlocksInside(ObjectNode why) throws IOException, InterruptedException {
     boolean isAddress = asked.length() == (asked.v6() ? 128 : 32);
-    if (!isAddress && Set.of("none", "watch", "limit").contains(why.required("state").asString())) {
+    if (!isAddress
+        && Set.of("none", "watch", "limit", "paused").contains(why.required("state").asString())) {
       JsonNode inside = node.getJson("/v1/blocks/newest?local=true&limit=1&within=" + asked);
       long blocks =
           inside.path("distinct_total").asLong(0) - inside.path("limited_total").asLong(0);

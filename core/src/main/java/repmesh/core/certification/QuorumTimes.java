@@ -59,6 +59,6 @@ public record QuorumTimes(
         attack.endMillis >= longest.endMillis ? attack : longest,
         clearMillis,
         waitingMillis,
-        blocks(turnMillis) ? sinceMillis : turnMillis);
+        blocks(turnMillis) ? Math.min(sinceMillis, turnMillis) : turnMillis);
   }
 }

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.certification.Certification;
 import repmesh.core.decision.SensorAccusations.Accusation;
+import repmesh.core.decision.UnenforcedBlocks.Reason;
 import repmesh.core.decision.state.Allowlist;
 import repmesh.core.decision.state.Block;
 import repmesh.core.decision.state.Decision;
@@ -28,6 +29,7 @@ import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.policy.Interventions;
 import repmesh.core.policy.PolicyView;
 import repmesh.core.roster.Rules;
 import repmesh.core.table.Salt;
@@ -70,7 +72,14 @@ public final class Decisions {
   private final SensorAccusations possible;
   private final SensorAccusations suspected;
   private final PackedPrefixSet watched;
-  private @Nullable EarlyBlocks early;
+  private final EarlyBlocks early;
+  private final UnenforcedBlocks unenforced;
+
+  /** What has yet to be reviewed under the policy's interventions, or under a new early rule. */
+  private @Nullable PrefixSnapshot unreviewed;
+
+  private boolean reviewsWatches;
+  private boolean hasAskedForOwnBlocks;
   private Listener beneathLocal = (_, _, _) -> {};
 
   /** Were shown as allowed, and are in no other table any more. Oldest first. */
@@ -104,6 +113,8 @@ public final class Decisions {
     possible = new SensorAccusations(POSSIBLE, MOST_TO_LIMIT, salt);
     suspected = new SensorAccusations(0, MOST_TO_LIMIT, salt);
     watched = new PackedPrefixSet(salt);
+    early = new EarlyBlocks(rules.lifeMillis(), certification, watched, salt);
+    unenforced = new UnenforcedBlocks(certification, salt);
     onlyAllowed = new SaltedSet<>(salt);
     unannounced = new UnannouncedAllows(salt);
     repeats = new RepeatOffenders(rules.holdMillis(), 0, salt);
@@ -121,7 +132,7 @@ public final class Decisions {
 
   /** Turns the early tier on. Call it once at most. */
   public void blockEarly(EarlyRule rule) {
-    early = new EarlyBlocks(rule, rules.lifeMillis(), certification, watched, salt);
+    early.configure(rule);
   }
 
   /**
@@ -134,8 +145,11 @@ public final class Decisions {
 
   /** Whether the local and early blocks from before the start are found again, or over. */
   public boolean hasOwnBlocksBack(boolean hasEveryWatch, long waitedMillis) {
-    return (hasEveryWatch && (early == null || early.hasHadARoundSinceFirstAsked()))
-        || waitedMillis >= rules.lifeMillis();
+    if (hasEveryWatch && !hasAskedForOwnBlocks && early.isOn()) {
+      hasAskedForOwnBlocks = true;
+      reviewAll(true);
+    }
+    return (hasEveryWatch && unreviewed == null) || waitedMillis >= rules.lifeMillis();
   }
 
   public Decision decide(Prefix prefix) {
@@ -171,7 +185,7 @@ public final class Decisions {
    * Whether this node's evidence shows a quorum that blocks the prefix, and no certificate does.
    */
   public boolean awaitsCertificate(Prefix prefix) {
-    PooledBlocks.Shown shown = pooled.get(prefix);
+    PooledBlocks.Shown shown = enforcedQuorum(prefix);
     return shown != null && shown.isLocal();
   }
 
@@ -180,7 +194,7 @@ public final class Decisions {
    * stale, even at a fresh node.
    */
   public boolean isInDoubt(Prefix prefix) {
-    PooledBlocks.Shown shown = pooled.get(prefix);
+    PooledBlocks.Shown shown = unliftedQuorum(prefix);
     Accusation own = shown == null ? accusationOf(prefix) : null;
     return (shown != null
             && (pooled.isDoubted(prefix)
@@ -213,18 +227,31 @@ public final class Decisions {
     return allowlist.covers(prefix) || denied.containsKey(prefix);
   }
 
-  /** The block of exactly this prefix that rests on a quorum, whatever the allowlist says. */
+  /** The block of exactly this prefix that rests on a quorum, even if allowed or paused. */
   public @Nullable Block pooledBlock(Prefix prefix) {
-    PooledBlocks.Shown shown = pooled.get(prefix);
+    PooledBlocks.Shown shown = unliftedQuorum(prefix);
     return shown == null ? null : pooled.blockOf(shown);
   }
 
-  /** The pooled blocks that have been certified, less what is allowed. */
-  public List<Block> blocks() {
-    return lessAllowed(pooledAmong(pooled.all()).sorted(Comparator.comparing(Block::prefix)));
+  /** The time by which a lift judges the prefix's pooled block, or NEVER if there is none. */
+  public long quorumMillis(Prefix prefix) {
+    PooledBlocks.Shown shown = pooled.get(prefix);
+    return shown == null ? NEVER : unenforced.quorumMillis(shown);
   }
 
-  /** The same in no order, with what this node's allowlist overrides. */
+  /** How many sites accuse the prefix with the share that the early tier asks of each. */
+  public int sitesWithTheirShare(Prefix prefix) {
+    return early.tally(prefix, clock.nowMillis()).sites();
+  }
+
+  /** The pooled blocks that have been certified, less what is allowed, paused or lifted. */
+  public List<Block> blocks() {
+    return lessAllowed(
+        pooledAmong(pooled.all().filter(it -> enforcedQuorum(it.prefix()) != null))
+            .sorted(Comparator.comparing(Block::prefix)));
+  }
+
+  /** The same in no order, with all of those. */
   public List<Block> blocksAllowedOrNot() {
     return pooledAmong(pooled.all()).filter(this::holds).toList();
   }
@@ -254,13 +281,17 @@ public final class Decisions {
    * pooled block and a deny are visited even if something overrides them.
    */
   public void forEachBlockOf(Prefix prefix, BiConsumer<State, Block> visitor) {
-    visitIfHolds(isPooledBlock(prefix) ? State.BLOCK : State.LOCAL, pooledBlock(prefix), visitor);
+    PooledBlocks.Shown shown = enforcedQuorum(prefix);
+    if (shown != null) {
+      visitIfHolds(shown.isLocal() ? State.LOCAL : State.BLOCK, pooled.blockOf(shown), visitor);
+    }
     visitIfHolds(State.DENIED, denied.get(prefix), visitor);
     State state = stateOf(prefix);
     Block own =
         switch (state) {
           case LOCAL -> awaitsCertificate(prefix) ? null : localBlockOf(prefix);
-          case EARLY -> Objects.requireNonNull(early).get(prefix);
+          case EARLY -> early.get(prefix);
+          case PAUSED -> pausedBlockOf(prefix);
           case LIMIT -> limitOf(prefix);
           default -> null;
         };
@@ -277,7 +308,7 @@ public final class Decisions {
         tables.add(watched.copy());
       } else {
         tables.addAll(List.of(likely.snapshot(), possible.snapshot(), suspected.snapshot()));
-        tables.add(early == null ? Set.of() : early.snapshot());
+        tables.add(early.snapshot());
       }
       tables.add(repeats.prefixesHeld().toList());
     }
@@ -308,11 +339,110 @@ public final class Decisions {
     override(denied);
   }
 
-  /** Replaces what the policy allows and denies. */
+  /** Replaces what the policy says. Its interventions take effect over the next steps. */
   public void follow(PolicyView policy) {
     allowedByPolicy = policy.allowed();
     doubtedPolicy = new Allowlist(policy.perhapsEnded());
     override(policy.denied());
+    Interventions next = policy.interventions();
+    if (!next.equals(unenforced.policy())) {
+      unenforced.follow(next);
+      reviewAll(early.follow(next));
+    }
+  }
+
+  /** Whether it may still show what the policy has ended. */
+  public boolean isBehindThePolicy() {
+    return unreviewed != null;
+  }
+
+  /** Takes anyone's page. */
+  public void heard(List<Entry> entries) {
+    if (early.isOn()) {
+      entries.forEach(entry -> early.accused(entry.prefix()));
+    }
+  }
+
+  /** Does a few milliseconds of the policy's and the early tier's work. True if there is more. */
+  public boolean step() {
+    long nowMillis = clock.nowMillis();
+    long untilWork = early.work() + EarlyBlocks.WORK_PER_STEP;
+    for (int left = ReviewQueue.PER_STEP;
+        left > 0 && early.work() < untilWork && unreviewed != null;
+        left--) {
+      if (!unreviewed.visit(1, this::reviewUnderPolicy)) {
+        unreviewed = null;
+        reviewsWatches = false;
+      }
+    }
+    return early.step(nowMillis, prefix -> change(prefix, () -> reviewEarly(prefix, nowMillis)))
+        || unreviewed != null;
+  }
+
+  private void reviewAll(boolean withWatches) {
+    reviewsWatches |= withWatches;
+    unreviewed = snapshot(Set.of(reviewsWatches && early.isOn() ? State.WATCH : State.LOCAL));
+  }
+
+  private void reviewUnderPolicy(Prefix prefix) {
+    change(
+        prefix,
+        () -> {
+          if (reviewsWatches || early.has(prefix)) {
+            reviewEarly(prefix, clock.nowMillis());
+          }
+        });
+  }
+
+  /** A lift ends the sensor's earlier accusations, as a quorum of clears does. */
+  private void applyInterventions(Prefix prefix) {
+    if (unenforced.isIdle()) {
+      return;
+    }
+    Interventions policy = unenforced.policy();
+    for (SensorAccusations table : List.of(certain, likely, possible, suspected)) {
+      Accusation own = table.get(prefix);
+      if (own != null && policy.lifts(prefix, meshMillis(own.uptimeMillis()))) {
+        table.removeIfBefore(prefix, Long.MAX_VALUE);
+      }
+    }
+    repeats.cleared(prefix, quorumMillis -> policy.lifts(prefix, quorumMillis));
+    unenforced.review(prefix, pooled.get(prefix), accusedSinceMillis(prefix), early.get(prefix));
+  }
+
+  private long accusedSinceMillis(Prefix prefix) {
+    Accusation own = accusationOf(prefix);
+    if (own == null) {
+      return NEVER;
+    }
+    Accusation sure = Objects.requireNonNullElse(certain.get(prefix), own);
+    return meshMillis(Math.min(own.firstUptimeMillis(), sure.firstUptimeMillis()));
+  }
+
+  /** An accusation that needs a watch blocks from the verdict that brought that about. */
+  private void dateWatchInPause(Prefix prefix) {
+    if (unenforced.policy().isPaused() && likely.get(prefix) != null) {
+      certification
+          .evidence()
+          .forEachVerdict(
+              prefix,
+              (_, _, _, stampMillis) -> likely.postpone(prefix, uptimeAgo(ageMillis(stampMillis))));
+    }
+  }
+
+  private PooledBlocks.@Nullable Shown unliftedQuorum(Prefix prefix) {
+    return unenforced.has(prefix, Reason.QUORUM_LIFTED) ? null : pooled.get(prefix);
+  }
+
+  private PooledBlocks.@Nullable Shown enforcedQuorum(Prefix prefix) {
+    return unenforced.has(prefix, Reason.QUORUM_PAUSED) ? null : unliftedQuorum(prefix);
+  }
+
+  private @Nullable Block pausedBlockOf(Prefix prefix) {
+    Block block = pooledBlock(prefix);
+    return block != null
+        ? block
+        : accusationOf(prefix) != null ? localBlockOf(prefix) : early.get(prefix);
   }
 
   /** Whether the entry can make a local decision. */
@@ -368,7 +498,11 @@ public final class Decisions {
         (ageMillis > 0 || stampMillis != NEVER)
             && (stampMillis != NEVER ? stampMillis : clock.nowMillis() - ageMillis)
                 < certification.certified(prefix).clearMillis();
-    if (ageMillis < rules.lifeMillis() && !isCleared) {
+    boolean isLifted =
+        unenforced
+            .policy()
+            .lifts(prefix, stampMillis != NEVER ? stampMillis : clock.nowMillis() - ageMillis);
+    if (ageMillis < rules.lifeMillis() && !isCleared && !isLifted) {
       table.add(new Accusation(prefix, clock.uptimeMillis() - ageMillis, stampMillis));
     }
   }
@@ -403,11 +537,11 @@ public final class Decisions {
           if (isWatched) {
             watched.add(prefix);
             recallIfEvicted(prefix);
+            dateWatchInPause(prefix);
+            early.accused(prefix);
           } else {
             watched.remove(prefix);
-          }
-          if (early != null) {
-            early.watched(prefix, isWatched);
+            early.end(prefix);
           }
         });
   }
@@ -424,19 +558,21 @@ public final class Decisions {
         () -> {
           boolean wasBlocked = isPooledBlock(prefix);
           PooledBlocks.Shown before = pooled.get(prefix);
+          boolean wasEnforced = unenforced.isIdle() || enforcedQuorum(prefix) != null;
           pooled.review(prefix, nowMillis, isTallied);
-          if (before != null && pooled.get(prefix) == null) {
+          if (before != null && pooled.get(prefix) == null && wasEnforced) {
             noteEnd(before, nowMillis);
           }
-          repeats.cleared(prefix, certification.certified(prefix).clearMillis());
+          long clearMillis = certification.certified(prefix).clearMillis();
+          repeats.cleared(prefix, quorumMillis -> quorumMillis < clearMillis);
           if (isPooledBlock(prefix) != wasBlocked) {
             certification.credibility().tipped(prefix);
           }
-          if (early != null && early.has(prefix)) {
+          if (early.has(prefix)) {
             reviewEarly(prefix, nowMillis);
           }
           // After a pause this can come before the tick that ends the expired ones.
-          long clearedAgoMillis = ageMillis(certification.certified(prefix).clearMillis());
+          long clearedAgoMillis = ageMillis(clearMillis);
           endAccusations(prefix, uptimeAgo(Math.min(clearedAgoMillis, rules.lifeMillis())));
         });
   }
@@ -453,10 +589,8 @@ public final class Decisions {
       overdue.addAll(pooled.dueForReview(clock.nowMillis()));
     }
     reviewOverdue(isTallied);
-    if (early != null) {
-      long nowMillis = clock.nowMillis();
-      early.forEachDue(nowMillis, prefix -> change(prefix, () -> reviewEarly(prefix, nowMillis)));
-    }
+    long nowMillis = clock.nowMillis();
+    early.tick(nowMillis, prefix -> change(prefix, () -> reviewEarly(prefix, nowMillis)));
   }
 
   /** Whether a tick has left reviews to {@link #reviewOverdue}. */
@@ -475,12 +609,13 @@ public final class Decisions {
 
   /** What is allowed, or blocked by a quorum, takes no room under the cap. */
   private void reviewEarly(Prefix prefix, long nowMillis) {
-    EarlyBlocks blocks = Objects.requireNonNull(early);
-    if (watched.contains(prefix) && !isPooledBlock(prefix) && !allowlist.covers(prefix)) {
-      blocks.tally(prefix, nowMillis);
-    } else {
-      blocks.end(prefix);
+    boolean isBlocked = isPooledBlock(prefix);
+    if (isBlocked && !unenforced.isIdle()) {
+      applyInterventions(prefix);
+      isBlocked = enforcedQuorum(prefix) != null;
     }
+    early.review(
+        prefix, watched.contains(prefix) && !isBlocked && !allowlist.covers(prefix), nowMillis);
   }
 
   /** A block that ends early was lifted, or was never borne out. */
@@ -496,7 +631,7 @@ public final class Decisions {
     for (Prefix whole = prefix; !denied.isEmpty() && whole.isReportable(); whole = whole.wider()) {
       if (denied.containsKey(whole)) {
         State own = stateOf(prefix);
-        return own == State.NONE || own == State.WATCH || own == State.LIMIT;
+        return own == State.NONE || own == State.WATCH || own == State.LIMIT || own == State.PAUSED;
       }
     }
     return false;
@@ -578,11 +713,12 @@ public final class Decisions {
     if (denied.containsKey(prefix)) {
       return State.DENIED;
     }
-    PooledBlocks.Shown shown = pooled.get(prefix);
+    PooledBlocks.Shown shown = enforcedQuorum(prefix);
     if (shown != null) {
       return shown.isLocal() ? State.LOCAL : State.BLOCK;
     }
-    if (accusationOf(prefix) != null || repeatHold(prefix) != null) {
+    if ((accusationOf(prefix) != null && !unenforced.has(prefix, Reason.SENSOR_PAUSED))
+        || repeatHold(prefix) != null) {
       return State.LOCAL;
     }
     return weakStateOf(prefix);
@@ -593,11 +729,14 @@ public final class Decisions {
   }
 
   private State weakStateOf(Prefix prefix) {
+    if (early.has(prefix) && !unenforced.has(prefix, Reason.EARLY_PAUSED)) {
+      return State.EARLY;
+    }
+    if (unenforced.hasPaused(prefix)) {
+      return State.PAUSED;
+    }
     if (!watched.contains(prefix)) {
       return State.NONE;
-    }
-    if (early != null && early.has(prefix)) {
-      return State.EARLY;
     }
     return possible.get(prefix) != null || suspected.get(prefix) != null
         ? State.LIMIT
@@ -625,10 +764,12 @@ public final class Decisions {
   }
 
   private Block spanOf(Accusation accusation, long lifeMillis) {
-    long madeMillis =
-        clock.nowMillis()
-            - clock.suspensions().ageMillis(accusation.uptimeMillis(), clock.uptimeMillis());
+    long madeMillis = meshMillis(accusation.uptimeMillis());
     return new Block(accusation.prefix(), madeMillis, madeMillis + lifeMillis);
+  }
+
+  private long meshMillis(long uptimeMillis) {
+    return clock.nowMillis() - clock.suspensions().ageMillis(uptimeMillis, clock.uptimeMillis());
   }
 
   private List<Block> blocksIn(State wanted) {
@@ -674,6 +815,7 @@ public final class Decisions {
     boolean wasListed = before == State.ALLOWED && isListed(prefix);
     boolean didAwait = before == State.LOCAL && awaitsCertificate(prefix);
     change.run();
+    applyInterventions(prefix);
     if (before == State.LOCAL
         && stateOf(prefix) == State.LOCAL
         && awaitsCertificate(prefix) != didAwait) {

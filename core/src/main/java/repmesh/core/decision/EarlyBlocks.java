@@ -1,74 +1,80 @@
 package repmesh.core.decision;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
-import java.util.Map;
+import java.util.Iterator;
 import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.certification.Certification;
 import repmesh.core.decision.state.Block;
-import repmesh.core.evidence.Stance;
-import repmesh.core.evidence.Weights;
-import repmesh.core.log.entry.Entry;
+import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.policy.Interventions;
+import repmesh.core.table.CompactMap;
 import repmesh.core.table.Salt;
-import repmesh.core.table.SaltedMap;
-import repmesh.core.table.SaltedSet;
 
 /**
- * The watched prefixes that meet an {@link EarlyRule}. They are tallied in turns on a budget, so a
- * verdict that arrives costs nothing here, and many watches cost only time.
+ * The watched prefixes that meet an {@link EarlyRule}. Those with new verdicts are tallied in
+ * rounds, with a rest that grows with the work. All others take slow turns, since their verdicts
+ * expire and weights change.
  */
 final class EarlyBlocks {
-  /** For each of the two queues, in verdicts read. */
-  private static final int WORK_PER_TICK = 20_000;
+  /** Work is counted in verdicts read. This is a few milliseconds. */
+  static final int WORK_PER_STEP = 100_000;
 
-  private static final int WORK_PER_TALLY = 100;
+  private static final int SLOW_WORK_PER_TICK = 20_000;
+  private static final int WORK_PER_REVIEW = 100;
 
-  /** The new watches that have a queue of their own, since their support is still growing. */
-  private static final int NEWEST = 1_000;
+  /** About a twentieth of a core. */
+  private static final int WORK_PER_MILLI = 2_000;
 
-  private final EarlyRule rule;
   private final long lifeMillis;
   private final Certification certification;
-  private final Set<Prefix> watched;
-  private final SaltedSet<Prefix> newest;
-  private final Deque<Prefix> roundOfAll = new ArrayDeque<>();
-  private final Deque<Prefix> roundOfNewest = new ArrayDeque<>();
-  private final SaltedMap<Prefix, Block> byPrefix;
+  private final PackedPrefixSet watched;
+  private final SiteTally tally = new SiteTally();
+  private final CompactMap<Prefix, Boolean> accused;
+  private final CompactMap<Prefix, Block> byPrefix;
   private final NavigableSet<Block> byEnd =
       new TreeSet<>(Comparator.comparingLong(Block::untilMillis).thenComparing(Block::prefix));
-  private final Map<String, Integer> seatsBySite = new TreeMap<>();
-  private @Nullable Weights counted;
-  private long work;
-  private long rounds;
-  private long awaitedRound;
+  private EarlyRule configured = EarlyRule.OFF;
+  private EarlyRule rule = EarlyRule.OFF;
+  private Interventions policy = Interventions.NONE;
+  private Iterator<Prefix> slowRound = Collections.emptyIterator();
+  private int leftOfRound;
+  private long roundMillis;
+  private long roundWork;
+  private long reviews;
 
-  private record SiteSupport(long sum, long newestMillis) {
-    SiteSupport plus(SiteSupport other) {
-      return new SiteSupport(sum + other.sum, Math.max(newestMillis, other.newestMillis));
-    }
-  }
-
-  /** {@code watched} is a live view. */
-  EarlyBlocks(
-      EarlyRule rule,
-      long lifeMillis,
-      Certification certification,
-      Set<Prefix> watched,
-      Salt salt) {
-    this.rule = rule;
+  /** {@code watched} is live. */
+  EarlyBlocks(long lifeMillis, Certification certification, PackedPrefixSet watched, Salt salt) {
     this.lifeMillis = lifeMillis;
     this.certification = certification;
     this.watched = watched;
-    newest = new SaltedSet<>(salt);
-    byPrefix = new SaltedMap<>(salt);
+    accused = new CompactMap<>(salt);
+    byPrefix = new CompactMap<>(salt);
+  }
+
+  void configure(EarlyRule next) {
+    configured = next;
+    var _ = follow(policy);
+  }
+
+  /** Tells whether the rule has changed. */
+  boolean follow(Interventions next) {
+    EarlyRule before = rule;
+    policy = next;
+    rule =
+        next.promotedSites() == 0
+            ? configured
+            : configured.promoted(next.promotedSites(), lifeMillis);
+    return !rule.equals(before);
+  }
+
+  boolean isOn() {
+    return rule.cap() > 0;
   }
 
   boolean has(Prefix prefix) {
@@ -83,40 +89,69 @@ final class EarlyBlocks {
     return byPrefix.keySnapshot();
   }
 
-  void watched(Prefix prefix, boolean isWatched) {
-    if (!isWatched) {
-      newest.remove(prefix);
-      end(prefix);
-    } else if (newest.add(prefix) && newest.size() > NEWEST) {
-      newest.removeFirst();
+  /** Only grows. */
+  long work() {
+    return tally.verdictsRead() + reviews * WORK_PER_REVIEW;
+  }
+
+  /** The prefix has a new verdict, or is newly watched. */
+  void accused(Prefix prefix) {
+    if (isOn() && watched.contains(prefix) && !has(prefix)) {
+      accused.put(prefix, true);
     }
   }
 
-  /** Names those whose turn it is. The reviewer must {@link #tally} or {@link #end} each. */
-  void forEachDue(long nowMillis, Consumer<Prefix> reviewer) {
-    while (!byEnd.isEmpty() && byEnd.first().untilMillis() <= nowMillis) {
-      reviewer.accept(byEnd.first().prefix());
+  /** The reviewer must {@link #review} each prefix that it is given, here and in a step. */
+  void tick(long nowMillis, Consumer<Prefix> reviewer) {
+    if (!slowRound.hasNext()) {
+      slowRound = isOn() ? watched.copy().iterator() : Collections.emptyIterator();
     }
-    continueRound(roundOfNewest, newest, reviewer);
-    continueRound(roundOfAll, watched, reviewer);
-    rounds += roundOfAll.isEmpty() ? 1 : 0;
+    for (long until = work() + SLOW_WORK_PER_TICK; work() < until && slowRound.hasNext(); ) {
+      reviewer.accept(slowRound.next());
+    }
+    long longestRestMillis = policy.promotedSites() > 0 ? 2 * Timing.SPREAD_MILLIS : lifeMillis;
+    if (leftOfRound == 0
+        && nowMillis - roundMillis >= Math.min(longestRestMillis, roundWork / WORK_PER_MILLI)) {
+      leftOfRound = accused.size();
+      roundMillis = nowMillis;
+      roundWork = 0;
+    }
   }
 
-  /** Whether every watch has had its turn since the first call. */
-  boolean hasHadARoundSinceFirstAsked() {
-    if (awaitedRound == 0) {
-      roundOfAll.clear();
-      awaitedRound = rounds + 1;
+  /** Does a few milliseconds of what is due, and tells whether there is more. */
+  boolean step(long nowMillis, Consumer<Prefix> reviewer) {
+    for (long until = work() + WORK_PER_STEP; work() < until; ) {
+      long before = work();
+      if (!byEnd.isEmpty() && byEnd.first().untilMillis() <= nowMillis) {
+        reviewer.accept(byEnd.first().prefix());
+      } else if (leftOfRound > 0) {
+        leftOfRound--;
+        Prefix prefix = accused.firstKey();
+        accused.remove(prefix);
+        reviewer.accept(prefix);
+        roundWork += work() - before;
+      } else {
+        return false;
+      }
     }
-    return rounds >= awaitedRound;
+    return true;
   }
 
-  void tally(Prefix prefix, long nowMillis) {
+  /** A block begins with the verdict that completes it, which a restart finds again. */
+  void review(Prefix prefix, boolean isEligible, long nowMillis) {
+    reviews++;
     Block before = byPrefix.get(prefix);
-    end(prefix);
-    long untilMillis = byPrefix.size() < rule.cap() ? untilMillis(prefix, nowMillis) : nowMillis;
-    if (untilMillis > nowMillis) {
-      var block = new Block(prefix, before == null ? nowMillis : before.sinceMillis(), untilMillis);
+    boolean hasRoom = byPrefix.size() - (before == null ? 0 : 1) < rule.cap();
+    SiteTally.Result found = isEligible && hasRoom ? tally(prefix, nowMillis) : null;
+    long newestMillis = found == null ? 0 : Math.min(found.newestMillis(), nowMillis);
+    long untilMillis = newestMillis + rule.holdMillis();
+    if (found == null || found.sites() < rule.sites() || untilMillis <= nowMillis) {
+      end(prefix);
+    } else if (before == null || before.untilMillis() != untilMillis) {
+      end(prefix);
+      long sinceMillis =
+          before != null ? before.sinceMillis() : Math.max(newestMillis, policy.promotedMillis());
+      var block = new Block(prefix, sinceMillis, untilMillis);
       byPrefix.put(prefix, block);
       byEnd.add(block);
     }
@@ -129,63 +164,16 @@ final class EarlyBlocks {
     }
   }
 
-  private void continueRound(Deque<Prefix> round, Set<Prefix> members, Consumer<Prefix> reviewer) {
-    if (round.isEmpty()) {
-      round.addAll(members);
-    }
-    for (long until = work + WORK_PER_TICK; work < until && !round.isEmpty(); ) {
-      work += WORK_PER_TALLY;
-      reviewer.accept(round.remove());
-    }
-  }
-
-  private long untilMillis(Prefix prefix, long nowMillis) {
-    Weights weights = certification.weights();
-    countSeats(weights);
-    long barPerSeat = Math.round(rule.siteShare() * Entry.CERTAIN * Weights.FULL);
-    int sites = 0;
-    long newestMillis = 0;
-    for (var site : supportBySite(prefix, weights, nowMillis).entrySet()) {
-      if (site.getValue().sum >= barPerSeat * seatsBySite.getOrDefault(site.getKey(), 1)) {
-        sites++;
-        newestMillis = Math.max(newestMillis, site.getValue().newestMillis);
-      }
-    }
-    return sites < rule.sites() ? nowMillis : Math.min(newestMillis, nowMillis) + rule.holdMillis();
-  }
-
-  /** Of the live accusations since the last quorum of clears. Each seat counts once. */
-  private Map<String, SiteSupport> supportBySite(Prefix prefix, Weights weights, long nowMillis) {
+  /** Of the live accusations that no quorum of clears and no lift has ended. */
+  SiteTally.Result tally(Prefix prefix, long nowMillis) {
     long fromMillis =
         Math.max(nowMillis - lifeMillis + 1, certification.certified(prefix).clearMillis());
-    var highest = new Int2IntOpenHashMap();
-    var bySite = new TreeMap<String, SiteSupport>();
-    certification
-        .evidence()
-        .forEachVerdict(
-            prefix,
-            (reporter, stance, confidence, stampMillis) -> {
-              work++;
-              if (stance == Stance.ATTACK
-                  && stampMillis >= fromMillis
-                  && weights.of(reporter) > 0) {
-                int rise = Math.max(0, confidence - highest.get(reporter));
-                highest.addTo(reporter, rise);
-                bySite.merge(
-                    weights.roster().rows().get(reporter).site(),
-                    new SiteSupport((long) rise * weights.of(reporter), stampMillis),
-                    SiteSupport::plus);
-              }
-            });
-    return bySite;
-  }
-
-  /** Seats and not their weights, or a site of discredited liars would still be a whole site. */
-  private void countSeats(Weights weights) {
-    if (!weights.equals(counted)) {
-      counted = weights;
-      seatsBySite.clear();
-      weights.roster().seats().forEach(seat -> seatsBySite.merge(seat.site(), 1, Integer::sum));
-    }
+    long liftedMillis = policy.liftsByPrefix().getOrDefault(prefix, Timing.NEVER);
+    return tally.of(
+        prefix,
+        certification.evidence(),
+        certification.weights(),
+        rule.siteShare(),
+        millis -> millis >= fromMillis && millis > liftedMillis && !policy.liftsAll(millis));
   }
 }

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.Block;
@@ -63,10 +64,10 @@ final class RepeatOffenders {
     }
   }
 
-  /** A newer quorum of clears ends the hold, and the count. */
-  void cleared(Prefix prefix, long clearMillis) {
+  /** A quorum of clears or a lift ends the hold and the count, if it ends the last quorum. */
+  void cleared(Prefix prefix, LongPredicate endsQuorum) {
     Offender offender = offenders.get(prefix);
-    if (offender != null && offender.quorumMillis < clearMillis) {
+    if (offender != null && endsQuorum.test(offender.quorumMillis)) {
       forget(prefix);
     }
   }

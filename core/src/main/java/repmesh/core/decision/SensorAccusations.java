@@ -22,8 +22,17 @@ final class SensorAccusations {
    * By the uptime, since a sensor can post before the node knows the mesh's time.
    *
    * @param stampMillis from which that was worked out, if it was read back from the log. Or NEVER
+   * @param firstUptimeMillis since when the prefix has been accused without a break
    */
-  record Accusation(Prefix prefix, long uptimeMillis, long stampMillis) {}
+  record Accusation(Prefix prefix, long uptimeMillis, long stampMillis, long firstUptimeMillis) {
+    Accusation(Prefix prefix, long uptimeMillis, long stampMillis) {
+      this(prefix, uptimeMillis, stampMillis, uptimeMillis);
+    }
+
+    Accusation from(long first) {
+      return new Accusation(prefix, uptimeMillis, stampMillis, first);
+    }
+  }
 
   private static final int MOST_SPARED = 1_000_000;
 
@@ -54,10 +63,21 @@ final class SensorAccusations {
   }
 
   void add(Accusation accusation) {
-    removeIfBefore(accusation.prefix, accusation.uptimeMillis);
-    if (byPrefix.putIfAbsent(accusation.prefix, accusation) == null) {
+    Accusation held = byPrefix.get(accusation.prefix);
+    long first =
+        Math.min(accusation.uptimeMillis, held == null ? Long.MAX_VALUE : held.firstUptimeMillis);
+    if (held == null || held.uptimeMillis < accusation.uptimeMillis) {
+      removeIfBefore(accusation.prefix, accusation.uptimeMillis);
       byAge.add(accusation);
+      held = accusation;
     }
+    byPrefix.put(held.prefix, held.firstUptimeMillis == first ? held : held.from(first));
+  }
+
+  /** It blocks only from then on. */
+  void postpone(Prefix prefix, long uptimeMillis) {
+    byPrefix.computeIfPresent(
+        prefix, (_, held) -> held.from(Math.max(held.firstUptimeMillis, uptimeMillis)));
   }
 
   void removeIfBefore(Prefix prefix, long uptimeMillis) {

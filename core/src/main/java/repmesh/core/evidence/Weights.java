@@ -106,7 +106,7 @@ public final class Weights {
     return byKey;
   }
 
-  int siteOf(int reporter) {
+  public int siteOf(int reporter) {
     return siteByKey[reporter];
   }
 
@@ -114,7 +114,7 @@ public final class Weights {
     return seatCount;
   }
 
-  int siteCount() {
+  public int siteCount() {
     return siteCount;
   }
 

@@ -38,10 +38,14 @@ public record PastState(
   /** Its block is null unless it rested on a quorum. */
   public record Enforced(Prefix prefix, State state, @Nullable Block block) {}
 
-  /** An allow or a deny, and in words whose it was. */
-  public record Rule(Prefix network, boolean allows, String sentence) {
+  /** An allow, a deny or an intervention, and in words whose it was. */
+  public record Rule(Prefix network, boolean allows, String sentence, boolean isIntervention) {
     public static final Comparator<Rule> ORDER =
         Comparator.comparing(Rule::network).thenComparing(Rule::sentence);
+
+    public Rule(Prefix network, boolean allows, String sentence) {
+      this(network, allows, sentence, false);
+    }
   }
 
   /** The same, to be explained by the verdicts on that prefix, though it was not enforced. */
@@ -68,10 +72,10 @@ public record PastState(
     boolean isAllowed =
         new Allowlist(listed.stream().filter(Rule::allows).map(Rule::network).toList())
             .covers(asked);
-    boolean isNoBlock = best.state == State.NONE || best.state == State.LIMIT;
+    boolean isNoBlock = List.of(State.NONE, State.LIMIT, State.PAUSED).contains(best.state);
     boolean isDenied =
         listed.stream()
-            .filter(it -> !it.allows && it.network.contains(asked))
+            .filter(it -> !it.allows && !it.isIntervention && it.network.contains(asked))
             .anyMatch(it -> isNoBlock || matters.test(it.network));
     return new Subject(
         asked,

@@ -35,7 +35,7 @@ public record Subject(
     @Nullable WaitingLift lift,
     Map<Prefix, State> others) {
   static final List<State> RANKS =
-      List.of(State.WATCH, State.LIMIT, State.EARLY, State.LOCAL, State.BLOCK);
+      List.of(State.WATCH, State.LIMIT, State.PAUSED, State.EARLY, State.LOCAL, State.BLOCK);
 
   /**
    * A lift that waits.

@@ -136,7 +136,8 @@ public final class HeldPolicy {
    * A renewal of what it has ended would be dated before the next floor, once it has passed one.
    */
   private boolean mayEndAHiddenRenewal(PolicyChange change) {
-    return change.prefix() != null
+    return (change.prefix() != null
+            || (change.hasRemovableTopic() && change.replacesUpToMillis() > 0))
         && !set.isReplaced(change)
         && change.placeMillis() >= keys.floorMillis();
   }
@@ -160,7 +161,7 @@ public final class HeldPolicy {
     Predicate<PolicyChange> repeats =
         it ->
             voided.onCall()
-                && it.kind().equals(PolicyChange.ALLOW)
+                && it.kind().equals(voided.kind())
                 && it.placeMillis() > voided.placeMillis()
                 && (it.untilMillis() >= voided.untilMillis()
                     || it.author().equals(voided.author()));
@@ -193,7 +194,7 @@ public final class HeldPolicy {
   }
 
   private boolean endsALaterRenewal(PolicyChange change) {
-    return change.prefix() != null
+    return change.hasRemovableTopic()
         && !set.isReplaced(change)
         && set.rivalsOf(change).stream()
             .anyMatch(it -> change.replaces(it) && it.timeMillis() > change.placeMillis());
@@ -210,7 +211,7 @@ public final class HeldPolicy {
     var renewal = new Renewal(old.placeMillis(), rosterVersion, keys.firstSignersOf(signed));
     return new PolicyChange(
         lasts ? old.kind() : PolicyChange.REMOVE,
-        old.subject(),
+        lasts ? old.subject() : old.topic(),
         author,
         false,
         dateOfRenewal(old),

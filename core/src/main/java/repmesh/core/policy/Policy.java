@@ -45,6 +45,9 @@ public final class Policy {
   private static final long STORE_MILLIS = 5_000;
   private static final int MOST_WAITING = 1_024;
 
+  /** Whoever has used up a day's allows needs the pause most. */
+  private static final int SPARE_FOR_PAUSES = 4;
+
   /** So many seats have synced a request. With {@code needed}, liars cannot hide it. */
   public record Copies(int seats, int needed) {
     public boolean isDurable() {
@@ -168,6 +171,7 @@ public final class Policy {
     for (SignedChange signed : changes) {
       PolicyChange change = signed.change();
       check(signed, seats);
+      checkIntervention(change, changes);
       if (!set.holds(change) && set.needsRoom(change)) {
         checkRoom(change, ++added + (change.onCall() ? 0 : slotsHeldBack));
       }
@@ -392,7 +396,7 @@ public final class Policy {
             : PolicySet.of(Stream.concat(set.all().stream(), heldOver.stream()).toList());
     reviewedDoubt = clock.doubt();
     view = PolicyView.of(shown, keys, nowMillis, reviewedDoubt);
-    for (PolicyView.InForce entry : view.entries()) {
+    for (PolicyView.InForce entry : view.allButOutcomes()) {
       long soonestMillis = entry.change().untilMillis() - reviewedDoubt.lostMillis();
       reviewAtMillis =
           Math.min(reviewAtMillis, soonestMillis > nowMillis ? soonestMillis : entry.untilMillis());
@@ -464,11 +468,26 @@ public final class Policy {
     RefusedException.unless(!set.isVoid(change), "its key's changes of that day are void");
   }
 
+  private void checkIntervention(PolicyChange change, List<SignedChange> request) {
+    RefusedException.unless(
+        !change.kind().equals(PolicyChange.LIFT) || change.placeMillis() <= clock.nowMillis(),
+        "a lift is never dated ahead of the mesh's time");
+    if (change.onCall() && change.kind().equals(PolicyChange.PAUSE)) {
+      Stream<PolicyChange> others =
+          Stream.concat(
+              set.rivalsOf(change).stream(),
+              request.stream().map(SignedChange::change).filter(it -> !set.holds(it)));
+      RefusedException.unless(
+          PolicySet.pausedAloneMillis(change, others) <= Interventions.ON_CALL_PAUSE_MILLIS,
+          "one key alone pauses for 30 minutes a day (UTC) in all; pause for less, or use another key, or several");
+    }
+  }
+
   private void checkRoom(PolicyChange change, long added) {
     long count = set.countBeside(change) + added;
     if (change.onCall()) {
       RefusedException.unless(
-          count <= PolicySet.ON_CALL_PER_DAY,
+          count <= PolicySet.ON_CALL_PER_DAY + (change.isIntervention() ? SPARE_FOR_PAUSES : 0),
           "one key alone makes at most 32 changes a day (UTC); use another key, or several");
     } else if (!change.isForAnEmergency()) {
       RefusedException.unless(

@@ -20,9 +20,8 @@ import repmesh.core.roster.Key;
 /**
  * One change of the policy, as it is signed.
  *
- * @param kind {@link #ALLOW}, {@link #DENY}, {@link #REMOVE}, {@link #OUTCOME}, or that of a later
- *     version, which is kept and passed on
- * @param subject for those four, a prefix
+ * @param kind one of the constants, or that of a later version, which is kept and passed on
+ * @param subject a prefix, unless its kind says otherwise
  * @param onCall whether its author signs alone. Such a removal ends only what that key has allowed
  *     alone
  * @param replacesUpToMillis it replaces the changes of its subject whose place is up to this time
@@ -41,7 +40,18 @@ public record PolicyChange(
     String detail) {
   public static final String ALLOW = "allow";
   public static final String DENY = "deny";
+
+  /** Its subject may also be {@link #PAUSE} or {@link #PROMOTE}. */
   public static final String REMOVE = "remove";
+
+  /** Blocks that begin after it are not enforced. Its subject is {@link #ALL_SITES}. */
+  public static final String PAUSE = "pause";
+
+  /** Ends blocks whose quorums are no newer. Its subject may also be {@code since TIME}. */
+  public static final String LIFT = "lift";
+
+  /** Turns the early tier on. Its subject is like {@code 3 sites}. */
+  public static final String PROMOTE = "promote";
 
   /** No machine that was running at its time has been put back. Its subject is a site, or all. */
   public static final String VOUCH = "vouch";
@@ -75,7 +85,8 @@ public record PolicyChange(
         "a change replaces only what is older");
     ByteReader.require(
         timeMillis < untilMillis && untilMillis <= FOR_GOOD, "a change ends after it is made");
-    if (isAboutAPrefix(kind)) {
+    Interventions.check(kind, subject, onCall, timeMillis, untilMillis);
+    if (isAboutAPrefix(kind, subject)) {
       Prefix prefix = Prefix.parseAnyLength(subject);
       ByteReader.require(prefix.toString().equals(subject), "write the prefix as " + prefix);
       ByteReader.require(
@@ -93,8 +104,8 @@ public record PolicyChange(
     }
     if (onCall) {
       ByteReader.require(
-          kind.equals(REMOVE) || (kind.equals(ALLOW) && replacesUpToMillis == 0),
-          "one key alone can only allow, and take that back");
+          kind.equals(REMOVE) || (Set.of(ALLOW, PAUSE).contains(kind) && replacesUpToMillis == 0),
+          "one key alone can only allow or pause, and take that back");
       ByteReader.require(
           untilMillis - timeMillis <= DAY_MILLIS, "one key alone allows for a day at most");
     }
@@ -140,17 +151,17 @@ public record PolicyChange(
     return outcome;
   }
 
-  private static long millisOf(String time) {
+  static long millisOf(String time) {
     try {
       return Instant.parse(time).toEpochMilli();
     } catch (DateTimeException | ArithmeticException _) {
-      throw new MalformedException("an outcome's times are like 2027-01-08T14:00:00Z");
+      throw new MalformedException("a time is like 2027-01-08T14:00:00Z");
     }
   }
 
-  /** Null unless it allows, denies or removes. */
+  /** Null unless it allows, denies or removes a prefix. */
   public @Nullable Prefix prefix() {
-    return isAboutAPrefix(kind) ? Prefix.parseAnyLength(subject) : null;
+    return isAboutAPrefix(kind, subject) ? Prefix.parseAnyLength(subject) : null;
   }
 
   /** It leaves out the signatures, so more of them do not make another change. */
@@ -217,9 +228,18 @@ public record PolicyChange(
     return String.join(" ", List.of(detail.split(" ", 4)).subList(0, 3));
   }
 
-  /** A full policy must not keep out the runbook's vouch, or its allow of everything. */
+  public boolean isIntervention() {
+    return kind.equals(LIFT) || isFleetWide(topic());
+  }
+
+  /** A full policy must not keep out what the runbook needs. */
   boolean isForAnEmergency() {
-    return kind.equals(VOUCH) || (kind.equals(ALLOW) && subject.endsWith("/0"));
+    return kind.equals(VOUCH) || isIntervention() || (kind.equals(ALLOW) && subject.endsWith("/0"));
+  }
+
+  /** Whether a change of its topic can end an entry. */
+  boolean hasRemovableTopic() {
+    return isAboutAPrefix(kind, subject) || isFleetWide(topic());
   }
 
   boolean vouchesFor(String site) {
@@ -227,8 +247,11 @@ public record PolicyChange(
   }
 
   /** Only changes of one topic replace each other. */
-  String topic() {
-    return isAboutAPrefix(kind) ? subject : kind + " " + subject;
+  public String topic() {
+    if (isFleetWide(kind)) {
+      return kind;
+    }
+    return kind.equals(REMOVE) || isAboutAPrefix(kind, subject) ? subject : kind + " " + subject;
   }
 
   static PolicyChange read(ByteReader in) {
@@ -256,7 +279,13 @@ public record PolicyChange(
     out.text(detail);
   }
 
-  private static boolean isAboutAPrefix(String kind) {
-    return kind.equals(ALLOW) || kind.equals(DENY) || kind.equals(REMOVE);
+  private static boolean isAboutAPrefix(String kind, String subject) {
+    return kind.equals(ALLOW)
+        || kind.equals(DENY)
+        || (kind.equals(REMOVE) && !isFleetWide(subject));
+  }
+
+  private static boolean isFleetWide(String kind) {
+    return kind.equals(PAUSE) || kind.equals(PROMOTE);
   }
 }

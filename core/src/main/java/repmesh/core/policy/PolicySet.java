@@ -95,12 +95,16 @@ final class PolicySet {
   /**
    * When a change can be forgotten, since to replay it would do nothing. One that replaces others
    * stays, to keep them out. An on-call one counts against its key while any of that day can hold.
+   * A pause stays a day longer, since a later one may continue it.
    */
   static long forgetAtMillis(PolicyChange change) {
     if (change.onCall()) {
       return (new KeyDay(change).day + 2) * PolicyChange.DAY_MILLIS;
     }
-    return change.replacesUpToMillis() > 0 ? PolicyChange.FOR_GOOD : change.untilMillis();
+    long keptMillis = change.kind().equals(PolicyChange.PAUSE) ? PolicyChange.DAY_MILLIS : 0;
+    return change.replacesUpToMillis() > 0
+        ? PolicyChange.FOR_GOOD
+        : change.untilMillis() + keptMillis;
   }
 
   /** It stands for all that a key has signed alone on that day, once that is void. */
@@ -127,13 +131,48 @@ final class PolicySet {
         && rivalsOf(change).stream().anyMatch(other -> other.replaces(change) && !isVoid(other));
   }
 
-  /** Whether it is an allow, a deny or an outcome that nothing has ended. */
+  /** Whether it is an entry or an outcome that nothing has ended. */
   boolean isInForce(PolicyChange change, long nowMillis) {
     return switch (change.kind()) {
-      case PolicyChange.ALLOW, PolicyChange.DENY, PolicyChange.OUTCOME ->
-          nowMillis < change.untilMillis() && !isVoid(change) && !isReplaced(change);
+      case PolicyChange.ALLOW,
+          PolicyChange.DENY,
+          PolicyChange.OUTCOME,
+          PolicyChange.LIFT,
+          PolicyChange.PROMOTE,
+          PolicyChange.PAUSE ->
+          nowMillis < change.untilMillis()
+              && !isVoid(change)
+              && !isReplaced(change)
+              && isInBudget(change);
       default -> false;
     };
+  }
+
+  /** Whether nothing had ended it by then. */
+  boolean heldAt(PolicyChange change, long millis) {
+    return millis < change.untilMillis()
+        && !isVoid(change)
+        && isInBudget(change)
+        && rivalsOf(change).stream()
+            .noneMatch(it -> it.replaces(change) && it.placeMillis() <= millis);
+  }
+
+  /** For how long those changes let the author pause alone on the day of this one. */
+  static long pausedAloneMillis(PolicyChange change, Stream<PolicyChange> changes) {
+    return changes
+        .filter(it -> it.onCall() && it.kind().equals(PolicyChange.PAUSE))
+        .filter(it -> new KeyDay(it).equals(new KeyDay(change)))
+        .mapToLong(it -> it.untilMillis() - it.timeMillis())
+        .sum();
+  }
+
+  /** A thief can post at many nodes at once. The earliest pauses count, so more gain nothing. */
+  private boolean isInBudget(PolicyChange change) {
+    return !change.kind().equals(PolicyChange.PAUSE)
+        || !change.onCall()
+        || pausedAloneMillis(
+                change, rivalsOf(change).stream().filter(it -> BY_DATE.compare(it, change) <= 0))
+            <= Interventions.ON_CALL_PAUSE_MILLIS;
   }
 
   /**

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.decision.state.Block;
@@ -16,18 +17,23 @@ import repmesh.core.time.Doubt;
 /**
  * What is in force. Immutable.
  *
- * @param entries in the order of their prefixes
+ * @param entries the allows and denies, in the order of their prefixes
  * @param outcomes in the order of their dates
  * @param misusedKeys the names of keys that have signed so many changes for a day that all are void
  * @param tag differs if the entries do
  */
 public record PolicyView(
-    List<InForce> entries, List<InForce> outcomes, List<String> misusedKeys, Hash tag) {
+    List<InForce> entries,
+    List<InForce> outcomes,
+    Interventions interventions,
+    List<String> misusedKeys,
+    Hash tag) {
   public static final PolicyView EMPTY = of(new PolicySet(), PolicyKeys.NONE, 0);
 
   /**
-   * An allow, a deny or an outcome, with the names of its author and of all who signed.
+   * An entry or an outcome, with the names of its author and of all who signed.
    *
+   * @param prefix {@code ::/0} for an intervention that names none
    * @param firstSigners who signed it before any renewal
    * @param untilMillis the change's end, by the reading of the time that keeps it longer
    */
@@ -43,8 +49,19 @@ public record PolicyView(
       return change.kind().equals(PolicyChange.ALLOW);
     }
 
+    /** What it bears on. */
+    public Stream<Prefix> networks() {
+      return change.subject().contains("/")
+          ? Stream.of(prefix)
+          : Stream.of(prefix, Prefix.v4(0, 0));
+    }
+
     /** For an operator. */
     public String sentence() {
+      String note = change.note().isEmpty() ? "" : " (" + change.note() + ")";
+      if (change.isIntervention()) {
+        return "The key %s %s%s.".formatted(author, Interventions.describe(change), note);
+      }
       return "The key %s %s %s %s%s."
           .formatted(
               author,
@@ -53,7 +70,7 @@ public record PolicyView(
               untilMillis == PolicyChange.FOR_GOOD
                   ? "for good"
                   : "until " + Instant.ofEpochMilli(untilMillis),
-              change.note().isEmpty() ? "" : " (" + change.note() + ")");
+              note);
     }
   }
 
@@ -64,6 +81,7 @@ public record PolicyView(
   static PolicyView of(PolicySet set, PolicyKeys keys, long nowMillis, Doubt doubt) {
     var entries = new ArrayList<InForce>();
     var outcomes = new ArrayList<InForce>();
+    var interventions = new ArrayList<InForce>();
     var misused = new TreeSet<String>();
     for (SignedChange signed : set.all()) {
       PolicyChange change = signed.change();
@@ -76,10 +94,13 @@ public record PolicyView(
         misused.add(keys.nameOf(change.author()));
       } else if (set.isInForce(change, nowMillis - (untilMillis - change.untilMillis()))
           && set.isNewestCopy(change)) {
-        (change.kind().equals(PolicyChange.OUTCOME) ? outcomes : entries)
+        (change.kind().equals(PolicyChange.OUTCOME)
+                ? outcomes
+                : change.isIntervention() ? interventions : entries)
             .add(
                 new InForce(
-                    Prefix.parseAnyLength(change.subject()),
+                    Prefix.parseAnyLength(
+                        change.subject().contains("/") ? change.subject() : "::/0"),
                     change,
                     keys.nameOf(change.author()),
                     signed.signers().stream().map(keys::nameOf).toList(),
@@ -94,25 +115,39 @@ public record PolicyView(
     outcomes.sort(
         Comparator.<InForce>comparingLong(entry -> entry.change.placeMillis())
             .thenComparing(InForce::prefix));
+    interventions.sort(Comparator.comparingLong(entry -> entry.change.placeMillis()));
+    Interventions inForce = Interventions.of(interventions, set);
     byte[] all =
         ByteWriter.encode(out ->
-            entries.forEach(entry -> {
-              entry.change.write(out);
-              if (entry.mayHaveEnded || entry.untilMillis != entry.change.untilMillis()) {
-                out.number(entry.untilMillis);
-                out.flag(entry.mayHaveEnded);
-              }
-            }));
+            Stream.concat(entries.stream(), interventions.stream())
+                .forEach(entry -> {
+                  entry.change.write(out);
+                  if (entry.change.kind().equals(PolicyChange.PAUSE)) {
+                    out.number(inForce.pausedSinceMillis());
+                  }
+                  if (entry.mayHaveEnded || entry.untilMillis != entry.change.untilMillis()) {
+                    out.number(entry.untilMillis);
+                    out.flag(entry.mayHaveEnded);
+                  }
+                }));
     return new PolicyView(
-        List.copyOf(entries), List.copyOf(outcomes), List.copyOf(misused), Hash.of(all));
+        List.copyOf(entries), List.copyOf(outcomes), inForce, List.copyOf(misused), Hash.of(all));
   }
 
   public List<Prefix> allowed() {
     return entries.stream().filter(InForce::allows).map(InForce::prefix).toList();
   }
 
+  public List<InForce> allButOutcomes() {
+    return Stream.concat(entries.stream(), interventions.entries().stream()).toList();
+  }
+
+  /** A lift outlasts the blocks that it ends, so its own end puts nothing in doubt. */
   public List<Prefix> perhapsEnded() {
-    return entries.stream().filter(InForce::mayHaveEnded).map(InForce::prefix).toList();
+    return allButOutcomes().stream()
+        .filter(it -> it.mayHaveEnded && !it.change.kind().equals(PolicyChange.LIFT))
+        .flatMap(InForce::networks)
+        .toList();
   }
 
   /** One for each denied prefix, for as long as any entry denies it, whatever is allowed. */

@@ -19,7 +19,7 @@ final class ChangeRing {
   private static final int AWAITS_BIT = 1 << 8;
   private static final int STALE_BIT = 1 << 9;
   private static final int FROM_SHIFT = 10;
-  private static final int TO_SHIFT = 13;
+  private static final int TO_SHIFT = 14;
 
   private final int capacity;
   private final @Nullable Segment[] segments;
@@ -28,7 +28,7 @@ final class ChangeRing {
   private static final class Segment {
     final long[] high = new long[SEGMENT];
     final long[] atMillis = new long[SEGMENT];
-    final char[] shape = new char[SEGMENT];
+    final int[] shape = new int[SEGMENT];
     long @Nullable [] low;
   }
 
@@ -64,12 +64,11 @@ final class ChangeRing {
     segment.high[slot % SEGMENT] = prefix.high();
     segment.atMillis[slot % SEGMENT] = change.atMillis();
     segment.shape[slot % SEGMENT] =
-        (char)
-            ((prefix.length() + (prefix.v6() ? V6_OFFSET : 0))
-                | (change.awaitsCertificate() ? AWAITS_BIT : 0)
-                | (change.stale() ? STALE_BIT : 0)
-                | change.from().ordinal() << FROM_SHIFT
-                | change.to().ordinal() << TO_SHIFT);
+        (prefix.length() + (prefix.v6() ? V6_OFFSET : 0))
+            | (change.awaitsCertificate() ? AWAITS_BIT : 0)
+            | (change.stale() ? STALE_BIT : 0)
+            | change.from().ordinal() << FROM_SHIFT
+            | change.to().ordinal() << TO_SHIFT;
   }
 
   Change get(long number) {
@@ -81,7 +80,7 @@ final class ChangeRing {
     boolean isV6 = length >= V6_OFFSET;
     return new Change(
         new Prefix(isV6, segment.high[slot % SEGMENT], low, isV6 ? length - V6_OFFSET : length),
-        STATES[(shape >> FROM_SHIFT) & 7],
+        STATES[(shape >> FROM_SHIFT) & 15],
         STATES[shape >> TO_SHIFT],
         (shape & AWAITS_BIT) != 0,
         (shape & STALE_BIT) != 0,

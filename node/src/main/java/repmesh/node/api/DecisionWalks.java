@@ -22,6 +22,11 @@ final class DecisionWalks {
     void beginStep(Core node);
 
     void visit(Core node, Prefix prefix);
+
+    /** What a visit costs, in looks at a state. */
+    default int cost() {
+      return 1;
+    }
   }
 
   private record Progress(PrefixSnapshot prefixes, boolean hasMore) {}
@@ -54,6 +59,8 @@ final class DecisionWalks {
     PrefixSnapshot prefixes = rest.apply(node);
     visitor.beginStep(node);
     return new Progress(
-        prefixes, prefixes.visit(prefixesPerStep, prefix -> visitor.visit(node, prefix)));
+        prefixes,
+        prefixes.visit(
+            Math.ceilDiv(prefixesPerStep, visitor.cost()), prefix -> visitor.visit(node, prefix)));
   }
 }

@@ -138,7 +138,9 @@ final class FeedRoutes {
         decision,
         node.pooledBlock(decision.prefix()),
         node.repeatHold(decision.prefix()),
-        isListed ? node.policy().around(decision.prefix()) : List.of(),
+        isListed
+            ? node.policy().around(decision.prefix())
+            : node.interventionsOn(decision.prefix(), decision.state()),
         isListed ? node.sparedAs(decision.prefix()) : null,
         node.isInDoubt(decision.prefix()));
   }

@@ -143,6 +143,7 @@ public final class HttpApi implements AutoCloseable {
     routes.add(new WhyRoute(core, backing.history(), answers).route());
     routes.addAll(new RosterRoutes(core).routes());
     routes.addAll(new PolicyRoutes(core, partnerLists).routes());
+    routes.addAll(new WatchRoutes(walks, offload, answers).routes());
     routes.add(new RecoveryRoute(core).route());
     routes.add(enforcers.route());
     routes.add(fleet.route());

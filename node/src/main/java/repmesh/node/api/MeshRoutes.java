@@ -52,6 +52,7 @@ final class MeshRoutes {
     out.writeNumberProperty("local", census.prefixesIn(State.LOCAL));
     out.writeNumberProperty("limited", census.prefixesIn(State.LIMIT));
     out.writeNumberProperty("early", census.prefixesIn(State.EARLY));
+    out.writeNumberProperty("paused", census.prefixesIn(State.PAUSED));
     out.writeNumberProperty("core_wait_ms", surveyor.coreWaitMillis());
     write(survey.all(), out);
     out.writeArrayPropertyStart("sites");

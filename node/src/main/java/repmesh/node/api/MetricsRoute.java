@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import repmesh.core.Status;
 import repmesh.core.decision.state.State;
+import repmesh.core.policy.Interventions;
 import repmesh.core.status.Condition;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Json;
@@ -22,7 +23,11 @@ final class MetricsRoute {
   private final Metrics metrics;
 
   private record Glance(
-      Status status, long rosterVersion, double sharedErrors, Map<String, Long> gauges) {}
+      Status status,
+      long rosterVersion,
+      double sharedErrors,
+      Interventions interventions,
+      Map<String, Long> gauges) {}
 
   MetricsRoute(
       CoreCalls core, Events events, Surveyor surveyor, FleetRoutes fleet, Metrics metrics) {
@@ -48,6 +53,7 @@ final class MetricsRoute {
                 node.status(),
                 node.directory().roster().version(),
                 node.sharedErrors(),
+                node.policy().interventions(),
                 Map.copyOf(gauges.get())))
         .thenCombine(
             surveyor.latest(),
@@ -85,6 +91,8 @@ final class MetricsRoute {
     out.put("shared_errors", glance.sharedErrors);
     out.put("clock_error_seconds", status.clockErrorMillis() / 1e3);
     out.put("core_wait_seconds", surveyor.coreWaitMillis() / 1e3);
+    out.put("policy_paused", glance.interventions.isPaused());
+    out.put("policy_promoted", glance.interventions.promotedSites() > 0);
     out.put("roster_version", (double) glance.rosterVersion);
   }
 
@@ -105,6 +113,7 @@ final class MetricsRoute {
     out.put("freshness_changes_total", (double) census.freshnessChanges());
     out.put("limited_prefixes", (double) census.prefixesIn(State.LIMIT));
     out.put("local_prefixes", (double) census.prefixesIn(State.LOCAL));
+    out.put("paused_prefixes", (double) census.prefixesIn(State.PAUSED));
     out.put("watched_prefixes", (double) census.prefixesIn(State.WATCH));
   }
 

@@ -60,6 +60,7 @@ record PastReasons(Explanation why, PastState past) {
               ? "It was blocked at this node alone, by its own sensor or as a repeat offender."
               : "It was blocked at this node already, and awaited its certificate.";
       case EARLY -> "It was blocked early at this node, short of a quorum.";
+      case PAUSED -> "It was not blocked, since the policy had paused new blocks.";
       case LIMIT -> "It was rate-limited at this node alone.";
       case ALLOWED -> "It was allowed.";
       case DENIED -> "It was denied by the policy.";

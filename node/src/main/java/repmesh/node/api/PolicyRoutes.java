@@ -46,6 +46,7 @@ final class PolicyRoutes {
   List<Route> routes() {
     return List.of(
         Route.get("/v1/policy", this::entries),
+        Route.get("/v1/policy/interventions", this::interventions),
         Route.get("/v1/outcomes", _ -> outcomes()),
         Route.get("/v1/policy/changes", this::changes),
         Route.post("/v1/policy/changes", this::change));
@@ -53,8 +54,14 @@ final class PolicyRoutes {
 
   static void write(PolicyView.InForce entry, JsonGenerator out) {
     PolicyChange change = entry.change();
-    out.writeStringProperty("prefix", entry.prefix().toString());
+    if (change.subject().contains("/")) {
+      out.writeStringProperty("prefix", entry.prefix().toString());
+    }
     out.writeStringProperty("kind", change.kind());
+    if (change.isIntervention()) {
+      out.writeStringProperty("subject", change.subject());
+      out.writeStringProperty("summary", entry.sentence());
+    }
     out.writeStringProperty("author", entry.author());
     out.writeStringProperty("note", change.note());
     out.writeStringProperty("since", time(change.placeMillis()));
@@ -97,8 +104,31 @@ final class PolicyRoutes {
           return tag.equals(known)
               ? Answer.object(head)
               : Listing.answer(
-                  answers.of(request), head, "entries", shown.view.entries(), PolicyRoutes::write);
+                  answers.of(request),
+                  head,
+                  List.of(
+                      new Listing.Part<>("entries", shown.view.entries(), PolicyRoutes::write),
+                      new Listing.Part<>(
+                          "interventions",
+                          shown.view.interventions().entries(),
+                          PolicyRoutes::write)));
         });
+  }
+
+  /** For a console, which has no use for 10,000 allows each second. */
+  private CompletableFuture<Answer> interventions(Request request) {
+    return core.ask(
+            node -> {
+              DecisionRoutes.refuseWhileSyncing(node);
+              return new Shown(node.policy(), 0, node.condition() == Condition.STALE);
+            })
+        .thenApply(shown ->
+            Listing.answer(
+                answers.of(request),
+                out -> out.writeBooleanProperty("stale", shown.stale),
+                "interventions",
+                shown.view.interventions().entries(),
+                PolicyRoutes::write));
   }
 
   private CompletableFuture<Answer> outcomes() {

@@ -13,6 +13,7 @@ import repmesh.core.decision.state.Decision;
 import repmesh.core.decision.state.State;
 import repmesh.core.explain.Explanation;
 import repmesh.core.explain.Subject;
+import repmesh.core.policy.PolicyChange;
 import repmesh.core.policy.PolicyView;
 import repmesh.node.http.Json;
 import repmesh.node.seam.SparedAddress;
@@ -20,6 +21,9 @@ import repmesh.node.seam.SparedAddress;
 /** Puts a decision or a credibility into words, the same for the console and the command line. */
 final class Reasons {
   static final String AWAITS_CERTIFICATE = "The block awaits its certificate.";
+
+  private static final String LIFTED =
+      "the policy has lifted it, and only a newer quorum blocks it again.";
 
   private Reasons() {}
 
@@ -92,15 +96,25 @@ final class Reasons {
               : "Blocked at this node alone, on the word of its own sensor. The mesh does not block it: "
                   + noQuorum(why);
       case EARLY ->
-          "Blocked early at this node, whose config asks for no quorum. The mesh does not block it: "
+          (has(policy, PolicyChange.PROMOTE)
+                  ? "Blocked early, since the policy asks for no quorum: "
+                  : "Blocked early at this node, whose config asks for no quorum. The mesh does not block it: ")
               + noQuorum(why);
+      case PAUSED ->
+          "Not blocked, since the policy has paused new blocks. It will be when the pause ends: "
+              + (subject.block() == null ? noQuorum(why) : quorum(why));
       case LIMIT ->
           "Rate-limited at this node alone, since it is watched and this node's own sensor suspects"
               + " it. The mesh does not block it: "
               + noQuorum(why);
-      case WATCH -> "Watched, not blocked: " + noQuorum(why);
-      case NONE -> "Not blocked: " + noQuorum(why);
+      case WATCH ->
+          "Watched, not blocked: " + (has(policy, PolicyChange.LIFT) ? LIFTED : noQuorum(why));
+      case NONE -> "Not blocked: " + (has(policy, PolicyChange.LIFT) ? LIFTED : noQuorum(why));
     };
+  }
+
+  private static boolean has(List<PolicyView.InForce> policy, String kind) {
+    return policy.stream().anyMatch(it -> it.change().kind().equals(kind));
   }
 
   /** Null for a seat in full credit. */

@@ -8,6 +8,7 @@ import repmesh.core.decision.state.State;
 enum UnpooledList {
   LOCAL,
   EARLY,
+  PAUSED,
   LIMITED,
   DENIED;
 
@@ -23,6 +24,7 @@ enum UnpooledList {
     return switch (this) {
       case LOCAL -> State.LOCAL;
       case EARLY -> State.EARLY;
+      case PAUSED -> State.PAUSED;
       case LIMITED -> State.LIMIT;
       case DENIED -> State.DENIED;
     };

@@ -137,7 +137,9 @@ final class WhyRoute {
               done.accept(
                   new ExplanationJson(
                       why,
-                      question.past() == null ? node.policy().around(question.asked()) : List.of(),
+                      question.past() == null
+                          ? node.policyOn(question.asked(), question.exact(), why.subject().state())
+                          : List.of(),
                       node.repeatHold(why.subject().prefix()),
                       question.past() == null ? node.sparedAs(question.asked()) : null,
                       question.past())));

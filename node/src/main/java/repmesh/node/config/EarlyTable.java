@@ -21,7 +21,7 @@ final class EarlyTable {
     if (KEYS.stream().noneMatch(in::has)) {
       return null;
     }
-    double share = in.has(SHARE) ? in.number(SHARE) : 0.5;
+    double share = in.has(SHARE) ? in.number(SHARE) : EarlyRule.USUAL_SHARE;
     in.require(share >= 0.01 && share <= 1, SHARE, () -> "must be from 0.01 to 1");
     return new EarlyRule(
         (int) in.whole(SITES, 3, 10_000),

@@ -183,9 +183,16 @@ public final class DecisionHistory implements AutoCloseable {
             atMillis,
             Stream.concat(
                     own.stream(),
-                    policy.entries().stream()
-                        .map(it -> new PastState.Rule(it.prefix(), it.allows(), it.sentence())))
+                    policy.allButOutcomes().stream().flatMap(DecisionHistory::rulesOf))
                 .toList());
+  }
+
+  private static Stream<PastState.Rule> rulesOf(PolicyView.InForce entry) {
+    return entry
+        .networks()
+        .map(it ->
+            new PastState.Rule(
+                it, entry.allows(), entry.sentence(), entry.change().isIntervention()));
   }
 
   private void record(boolean atOnce) {

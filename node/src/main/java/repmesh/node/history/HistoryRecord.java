@@ -15,12 +15,14 @@ import repmesh.core.status.Condition;
 /** One change that this node went through, at a time of the mesh. */
 sealed interface HistoryRecord {
   /** A file has the index, so new ones go last. Watches are too many to record. */
-  List<State> STATES = List.of(State.NONE, State.BLOCK, State.LOCAL, State.EARLY, State.LIMIT);
+  List<State> STATES =
+      List.of(State.NONE, State.BLOCK, State.LOCAL, State.EARLY, State.LIMIT, State.PAUSED);
 
   List<Condition> CONDITIONS = List.of(Condition.SYNCING, Condition.FRESH, Condition.STALE);
   int LISTED = 64;
   int BECAME = 65;
   int WATCHED = 66;
+  int INTERVENED = 67;
 
   long atMillis();
 
@@ -28,7 +30,7 @@ sealed interface HistoryRecord {
   record Decided(long atMillis, Prefix prefix, State state, @Nullable Block block)
       implements HistoryRecord {}
 
-  /** An allow or a deny began or ended. */
+  /** An entry of the policy or the allowlist began or ended. */
   record Listed(long atMillis, PastState.Rule rule, boolean isInForce) implements HistoryRecord {}
 
   /** The first prefix of one length came on watch, or the last left it. */
@@ -58,7 +60,7 @@ sealed interface HistoryRecord {
             });
       }
       case Listed(long _, PastState.Rule rule, boolean isInForce) -> {
-        out.u8(LISTED);
+        out.u8(rule.isIntervention() ? INTERVENED : LISTED);
         out.text(rule.network().toString());
         out.flag(rule.allows());
         out.bytes(rule.sentence().getBytes(UTF_8));
@@ -86,10 +88,13 @@ sealed interface HistoryRecord {
     if (kind == WATCHED) {
       return new Watched(atMillis, in.flag(), in.u8(), in.flag());
     }
-    if (kind == LISTED) {
+    if (kind == LISTED || kind == INTERVENED) {
       var rule =
           new PastState.Rule(
-              Prefix.parseAnyLength(in.text()), in.flag(), new String(in.bytes(), UTF_8));
+              Prefix.parseAnyLength(in.text()),
+              in.flag(),
+              new String(in.bytes(), UTF_8),
+              kind == INTERVENED);
       return new Listed(atMillis, rule, in.flag());
     }
     ByteReader.require(kind < STATES.size(), "a record is of a later version");

@@ -1,5 +1,6 @@
 package repmesh.node.seam;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -27,7 +28,9 @@ import repmesh.core.log.Sections;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.outcome.LateOutcomes;
+import repmesh.core.policy.Interventions;
 import repmesh.core.policy.Policy;
+import repmesh.core.policy.PolicyChange;
 import repmesh.core.policy.PolicyView;
 import repmesh.core.policy.SignedChange;
 import repmesh.core.replication.Outcome;
@@ -263,6 +266,42 @@ public final class Core {
     return core.policy().view();
   }
 
+  /**
+   * The entries that explain the state of a prefix, and of those around it unless {@code exact}.
+   */
+  public List<PolicyView.InForce> policyOn(Prefix asked, boolean exact, State state) {
+    Stream<Prefix> around =
+        exact ? Stream.of(asked) : Stream.iterate(asked, Prefix::isReportable, Prefix::wider);
+    var entries = new ArrayList<>(policy().around(asked));
+    around
+        .flatMap(it -> interventionsOn(it, state).stream())
+        .filter(it -> !entries.contains(it))
+        .forEach(entries::add);
+    return entries;
+  }
+
+  /** The pauses, the promotion or the lifts that have put exactly this prefix in that state. */
+  public List<PolicyView.InForce> interventionsOn(Prefix prefix, State state) {
+    Interventions all = policy().interventions();
+    long quorumMillis = quorumMillis(prefix);
+    return switch (state) {
+      case PAUSED -> all.ofKind(PolicyChange.PAUSE);
+      case EARLY -> all.ofKind(PolicyChange.PROMOTE);
+      case BLOCK, LOCAL -> List.of();
+      default -> quorumMillis == Timing.NEVER ? List.of() : all.liftsOf(prefix, quorumMillis);
+    };
+  }
+
+  /** The time by which a lift judges the prefix's pooled block, or NEVER if there is none. */
+  public long quorumMillis(Prefix prefix) {
+    return core.decisions().quorumMillis(prefix);
+  }
+
+  /** How many sites accuse the prefix with the share that the early tier asks of each. */
+  public int sitesWithTheirShare(Prefix prefix) {
+    return core.decisions().sitesWithTheirShare(prefix);
+  }
+
   public LateOutcomes.Reports outcomes() {
     return core.outcomes();
   }
@@ -295,6 +334,9 @@ public final class Core {
   public List<String> warnings() {
     return Stream.of(
             policy().warnings().stream(),
+            policy().interventions().entries().stream()
+                .filter(it -> !it.change().kind().equals(PolicyChange.LIFT))
+                .map(PolicyView.InForce::sentence),
             Stream.ofNullable(core.policy().waitsFor()),
             rules.warnings(roster().roster()).stream(),
             Stream.ofNullable(core.pageObstacle()).map("This node is stale: %s."::formatted))

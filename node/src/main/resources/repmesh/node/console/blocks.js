@@ -7,7 +7,7 @@ import { $, count, el, pill, refill, when, whyLink } from "./dom.js";
 import { around, statesOf } from "./prefixes.js";
 import { follow, refresh } from "./rounds.js";
 
-const MARKS = { local: "only here", early: "early", limit: "limited", denied: "denied" };
+const MARKS = { local: "only here", early: "early", paused: "paused", limit: "limited", denied: "denied" };
 
 const ROWS = 100;
 
@@ -51,13 +51,13 @@ export function followBlocks() {
 }
 
 /** A filter shortens the list, but not the walk. */
-export function noteBlocksAtNode({ blocks, local, early, limited }) {
-  blocksAtNode = blocks + local + early + limited;
+export function noteBlocksAtNode({ blocks, local, early, paused, limited }) {
+  blocksAtNode = blocks + local + early + paused + limited;
 }
 
 /** One row for each prefix. A deny comes last, since it is the state of a prefix that is blocked too. */
 function liveRows(list) {
-  const listed = Object.entries({ limit: list.limited, early: list.early, local: list.local, block: list.blocks, denied: list.denied });
+  const listed = Object.entries({ limit: list.limited, paused: list.paused, early: list.early, local: list.local, block: list.blocks, denied: list.denied });
   const all = listed.flatMap(([state, some = []]) => some.map((row) => ({ ...row, state: row.certified === false ? "local" : state })));
   return [...new Map(all.map((row) => [row.prefix, row])).values()];
 }
@@ -81,7 +81,7 @@ async function withEnded(list, ask) {
 function show(list) {
   rows = list.rows.toSorted((a, b) => Date.parse(b.since) - Date.parse(a.since)).slice(0, ROWS);
   const total = list.distinct_total;
-  const totals = { "by the mesh": list.total, "only here": list.local_total, early: list.early_total, limited: list.limited_total, denied: list.denied_total };
+  const totals = { "by the mesh": list.total, "only here": list.local_total, early: list.early_total, paused: list.paused_total, limited: list.limited_total, denied: list.denied_total };
   const parts = Object.entries(totals).filter(([, n]) => n > 0).map(([kind, n]) => `${count(n)} ${kind}`);
   kinds = total > 0 && `${parts.join(", ")}. A partly allowed block counts in pieces.`;
   emptyWords = within ? `Nothing in ${within} is blocked.` : "Nothing is blocked.";

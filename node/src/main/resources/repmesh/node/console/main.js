@@ -7,6 +7,7 @@ import { followHistory, highlight } from "./credibility.js";
 import { $, notice, refill } from "./dom.js";
 import { followFleet } from "./fleet.js";
 import { showHealth } from "./health.js";
+import { followInterventions } from "./interventions.js";
 import { filterReporters, followReporters } from "./reporters.js";
 import { follow, refresh, startRounds } from "./rounds.js";
 import { onSiteChosen, showSites } from "./sites.js";
@@ -20,6 +21,7 @@ function start() {
   $("sign-out").onclick = () => session.close();
   follow({ view: "console", path: () => "v1/mesh", show: showMesh, clear: clearMesh });
   followBlocks();
+  followInterventions();
   followTrends();
   followHistory();
   followReporters();

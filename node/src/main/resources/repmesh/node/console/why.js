@@ -13,7 +13,7 @@ const SEARCHING_PAUSE_MS = 500;
 const SEARCH_MS = 120_000;
 /** For the same reason, new numbers alone start one only so often. */
 const PAUSE_MS_PER_SEAT = 20;
-const STATES = { block: "blocked", local: "blocked here", early: "blocked early", limit: "rate-limited", watch: "on watch", allowed: "allowed", denied: "denied", none: "not blocked" };
+const STATES = { block: "blocked", local: "blocked here", early: "blocked early", paused: "paused", limit: "rate-limited", watch: "on watch", allowed: "allowed", denied: "denied", none: "not blocked" };
 
 /** What the node's memory held about the subject in the last round. */
 let present;
@@ -108,7 +108,7 @@ async function explain() {
 /** Each prefix is decided by itself, so one that is not blocked may hold some that are. */
 function insidePath() {
   const { asked, state } = found?.why ?? {};
-  const mayHoldBlocks = ["none", "watch", "limit"].includes(state) && !asked.endsWith(asked.includes(":") ? "/128" : "/32");
+  const mayHoldBlocks = ["none", "watch", "limit", "paused"].includes(state) && !asked.endsWith(asked.includes(":") ? "/128" : "/32");
   return mayHoldBlocks && `v1/blocks/newest?${new URLSearchParams({ limit: INSIDE_ROWS, local: true, within: asked })}`;
 }
 

@@ -6,7 +6,9 @@ public enum State {
   WATCH,
   /** Watched, and suspected by the node's own sensor. It is rate-limited, never blocked. */
   LIMIT,
-  /** Blocked short of a quorum, at a node whose operator has asked for that. */
+  /** It would be blocked, but that began during a pause of the policy. */
+  PAUSED,
+  /** Blocked short of a quorum, since the node's config or the policy asks for that. */
   EARLY,
   LOCAL,
   BLOCK,
