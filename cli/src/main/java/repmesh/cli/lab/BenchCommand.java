@@ -7,7 +7,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -53,6 +55,9 @@ public final class BenchCommand {
     @Option(names = "--jvm-flag", paramLabel = "FLAG", description = "For each node's JVM.")
     private List<String> jvmFlags = new ArrayList<>();
 
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "For each node's config.")
+    private Map<String, String> settings = new LinkedHashMap<>();
+
     // Shows whether hostile peers slow the mesh. Off, since the benchmark's liars only lie in
     // verdicts. Use it after changing gossip or links. The gain was not measured: journal/links.md.
     @Option(
@@ -69,7 +74,13 @@ public final class BenchCommand {
 
     int of(BenchScenario scenario) throws IOException, InterruptedException {
       return report.show(
-          Bench.run(traffic.workload(scenario), tricks, jvmFlags, console, System.err::println));
+          Bench.run(
+              traffic.workload(scenario),
+              tricks,
+              settings,
+              jvmFlags,
+              console,
+              System.err::println));
     }
   }
 
@@ -196,6 +207,8 @@ public final class BenchCommand {
               names = "--selfish",
               description = "Have the liars' nodes drop or delay what they should pass on.")
           boolean isSelfish,
+      @Option(names = "--set", paramLabel = "KEY=VALUE", description = "For each node's config.")
+          @Nullable Map<String, String> settings,
       @Option(names = "--jvm-flag", paramLabel = "FLAG", description = "For each node's JVM.")
           @Nullable List<String> jvmFlags) {
     Cluster cluster =
@@ -204,6 +217,7 @@ public final class BenchCommand {
             traffic.workload(scenario),
             hosts,
             isSelfish,
+            Objects.requireNonNullElse(settings, Map.of()),
             Objects.requireNonNullElse(jvmFlags, List.of()));
     List<Member> members = cluster.members();
     for (String host : hosts) {

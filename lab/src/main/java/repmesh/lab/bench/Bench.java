@@ -2,6 +2,7 @@ package repmesh.lab.bench;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import repmesh.lab.adversary.Trick;
 import repmesh.lab.bench.drive.ConsoleTraffic;
@@ -33,6 +34,7 @@ public final class Bench {
   public static Report run(
       Workload workload,
       List<Trick> tricks,
+      Map<String, String> settings,
       List<String> jvmFlags,
       boolean withConsole,
       Consumer<String> progress)
@@ -43,7 +45,8 @@ public final class Bench {
     progress.accept("starting " + workload.nodes() + " nodes");
     ObjectNode heading = heading(workload);
     Recording recording;
-    try (Cluster cluster = Cluster.temporary(Layout.of(trace.sensors()).withJvmFlags(jvmFlags));
+    try (Cluster cluster =
+            Cluster.temporary(new Layout(Layout.of(trace.sensors()).seats(), settings, jvmFlags));
         var driver = new Driver(trace, terms, cluster, trace.sensors(), progress);
         var console = new ConsoleTraffic(cluster.api(lastHonest(trace).name()))) {
       if (!tricks.isEmpty()) {
@@ -58,6 +61,7 @@ public final class Bench {
     }
     progress.accept("judging");
     tricks.stream().map(Trick::toString).forEach(heading.putArray("tricks")::add);
+    settings.forEach(heading.putObject("settings")::put);
     jvmFlags.forEach(heading.putArray("jvm_flags")::add);
     return judge(heading, trace, terms, List.of(recording), 0);
   }

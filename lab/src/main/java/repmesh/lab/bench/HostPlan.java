@@ -32,9 +32,14 @@ public final class HostPlan {
    * @param isSelfish whether half the liars drop what they should pass on, and the others delay it
    */
   public static Cluster write(
-      Path dir, Workload workload, List<String> hosts, boolean isSelfish, List<String> jvmFlags) {
+      Path dir,
+      Workload workload,
+      List<String> hosts,
+      boolean isSelfish,
+      Map<String, String> settings,
+      List<String> jvmFlags) {
     var trace = new Generator(workload);
-    Layout layout = Layout.of(trace.sensors()).withJvmFlags(jvmFlags);
+    Layout layout = new Layout(Layout.of(trace.sensors()).seats(), settings, jvmFlags);
     Cluster cluster = Cluster.plan(dir, layout, new Hosts(List.of(), pins(trace, hosts)));
     List<Sensor> liars = trace.liars();
     for (int i = 0; i < liars.size() && isSelfish; i++) {

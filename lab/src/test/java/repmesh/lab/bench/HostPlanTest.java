@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import repmesh.lab.cluster.Cluster;
@@ -36,7 +37,7 @@ class HostPlanTest {
     var trace = new Generator(workload);
     List<String> hosts = List.of("a", "b", "c", "d", "e");
 
-    Cluster cluster = HostPlan.write(folder, workload, hosts, false, List.of());
+    Cluster cluster = HostPlan.write(folder, workload, hosts, false, Map.of(), List.of());
 
     for (String host : hosts) {
       List<String> names = cluster.namesOn(host);
@@ -47,7 +48,7 @@ class HostPlanTest {
     assertThatThrownBy(() -> HostPlan.checkTogether(trace, trace.sensors()))
         .hasMessageContaining("bench plan");
     assertThatThrownBy(
-            () -> HostPlan.write(folder, workload, hosts.subList(0, 2), false, List.of()))
+            () -> HostPlan.write(folder, workload, hosts.subList(0, 2), false, Map.of(), List.of()))
         .hasMessageContaining("3 hosts");
   }
 }
