@@ -225,6 +225,7 @@ final class Link {
     }
     writing = true;
     writtenMillis = uptimeMillis;
+    Transport.delayAcknowledgement(channel);
     channel
         .writeAndFlush(outbox.take(channel.alloc(), WRITE_BYTES))
         .addListener(written -> {

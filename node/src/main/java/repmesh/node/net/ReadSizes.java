@@ -11,6 +11,10 @@ import java.util.function.Consumer;
  */
 final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
   static final int SMALL_BYTES = 4 << 10;
+
+  /** A whole TLS record, since each read may also send an acknowledgement. */
+  private static final int FIRST_BYTES = 17 << 10;
+
   private static final int LARGE_BYTES = 64 << 10;
 
   private final BooleanSupplier mayReadMuch;
@@ -36,9 +40,10 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
 
       @Override
       public int guess() {
-        return mayReadMuch.getAsBoolean() && lastBytesRead() >= SMALL_BYTES
-            ? LARGE_BYTES
-            : SMALL_BYTES;
+        if (!mayReadMuch.getAsBoolean()) {
+          return SMALL_BYTES;
+        }
+        return lastBytesRead() >= FIRST_BYTES ? LARGE_BYTES : FIRST_BYTES;
       }
     };
   }
