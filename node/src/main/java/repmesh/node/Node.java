@@ -246,9 +246,7 @@ public final class Node implements AutoCloseable {
 
   private Map<String, Long> gauges(Config config) {
     var gauges = new HashMap<>(network.counts());
-    network
-        .messagesSent()
-        .forEach((kind, count) -> gauges.put("messages_sent_total/" + kind, count));
+    gauges.putAll(network.messagesSent());
     File data = config.dataDir().toFile();
     gauges.put("disk_free_bytes", data.getUsableSpace());
     gauges.put("disk_size_bytes", data.getTotalSpace());

@@ -133,9 +133,9 @@ public final class Network implements PeerLinks, AutoCloseable {
       traffic.messagesDropped++;
       return;
     }
-    traffic
-        .messagesOutByKind
-        .computeIfAbsent(String.valueOf(MessageType.of(frame)), _ -> new long[1])[0]++;
+    int tag = frame.length == 0 ? 0 : Byte.toUnsignedInt(frame[0]);
+    traffic.messagesOut[tag]++;
+    traffic.messageBytesOut[tag] += frame.length;
     peer.outbox.add(frame);
     if (peer.link != null) {
       peer.link.used();
@@ -193,10 +193,15 @@ public final class Network implements PeerLinks, AutoCloseable {
         Map.entry("link_held_out_bytes", traffic.heldOutBytes));
   }
 
-  /** How many messages of each kind have been sent. */
+  /** How many messages and bytes of each kind have been sent, as metrics. */
   public Map<String, Long> messagesSent() {
     var sent = new TreeMap<String, Long>();
-    traffic.messagesOutByKind.forEach((kind, count) -> sent.put(kind, count[0]));
+    for (MessageType type : MessageType.values()) {
+      if (traffic.messagesOut[type.tag()] > 0) {
+        sent.put("messages_sent_total/" + type, traffic.messagesOut[type.tag()]);
+        sent.put("message_sent_bytes_total/" + type, traffic.messageBytesOut[type.tag()]);
+      }
+    }
     return sent;
   }
 

@@ -1,8 +1,5 @@
 package repmesh.node.net;
 
-import java.util.Map;
-import java.util.TreeMap;
-
 /** What all links together have carried, and what they hold in memory now. */
 final class Traffic {
   private static final int TURN_BYTES = 256 << 10;
@@ -12,7 +9,11 @@ final class Traffic {
   long bytesInAtLastTurn;
   long bytesOut;
   long messagesIn;
-  final Map<String, long[]> messagesOutByKind = new TreeMap<>();
+
+  /** By the tags of their kinds. */
+  final long[] messagesOut = new long[1 << Byte.SIZE];
+
+  final long[] messageBytesOut = new long[1 << Byte.SIZE];
   long messagesDropped;
   long messagesShed;
   long linksMade;
