@@ -2,11 +2,11 @@ package repmesh.core.replication.finality;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.log.Head;
@@ -14,7 +14,6 @@ import repmesh.core.membership.LogQuorums;
 import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
-import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 
 /** Who has endorsed one checkpoint, which this node may not hold yet. */
@@ -24,7 +23,14 @@ final class CheckpointTally {
   private @Nullable Checkpoint checkpoint;
   private List<Checkpoint.Row> rows = List.of();
   private final BitSet finalRows = new BitSet();
+  private final IntList seatsInOrder = new IntArrayList();
+
+  /** What so many of those come to, under that roster. */
   private int counted;
+
+  private @Nullable Roster countedUnder;
+  private final BitSet voters = new BitSet();
+  private int[] objections = {};
 
   /** What the endorsements of a head show to a seat that has yet to learn the log. */
   enum Support {
@@ -67,7 +73,9 @@ final class CheckpointTally {
   }
 
   void add(int seat, BitSet except) {
-    exceptBySeat.put(seat, except);
+    if (exceptBySeat.putIfAbsent(seat, except) == null) {
+      seatsInOrder.add(seat);
+    }
   }
 
   /** Counts if there is anything new, and tells whether W seats have then taken part. */
@@ -79,18 +87,7 @@ final class CheckpointTally {
         || exceptBySeat.size() < Math.min(quorums.toLearn(true), quorums.toBeFinal(true))) {
       return false;
     }
-    counted = exceptBySeat.size();
-
-    var voters = new BitSet();
-    int[] objections = new int[rows.size()];
-    for (Reporter seat : roster.seats()) {
-
-      BitSet except = exceptBySeat.get(seat.number());
-      if (except != null) {
-        voters.set(seat.number());
-        except.stream().takeWhile(row -> row < objections.length).forEach(row -> objections[row]++);
-      }
-    }
+    countNewSeats(roster);
     int voted = voters.cardinality();
     for (int i = finalRows.nextClearBit(0); i < rows.size(); i = finalRows.nextClearBit(i + 1)) {
       int log = rows.get(i).log();
@@ -104,7 +101,7 @@ final class CheckpointTally {
       boolean isCurrent = votes >= quorums.toLearn(isSeated);
       Head head = rows.get(i).head();
       if (others >= quorums.toBeFinal(isSeated)) {
-        boolean isOnDisks = isWitnessed(i, voters, roster, directory.cells());
+        boolean isOnDisks = isWitnessed(i, roster, directory.cells());
         finalRows.set(i, isOnDisks && isCurrent);
         result.proved(log, head, isOnDisks);
       }
@@ -113,17 +110,39 @@ final class CheckpointTally {
     return voted >= Quorums.wide(roster);
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  private void countNewSeats(Roster roster) {
+    if (roster != countedUnder) {
+      countedUnder = roster;
+      counted = 0;
+      voters.clear();
+      objections = new int[rows.size()];
+    }
+    for (; counted < seatsInOrder.size(); counted++) {
+      int seat = seatsInOrder.getInt(counted);
+      if (roster.isSeated(seat)) {
+        voters.set(seat);
+        BitSet except = exceptBySeat.get(seat);
+        for (int row = except.nextSetBit(0);
+            row >= 0 && row < objections.length;
+            row = except.nextSetBit(row + 1)) {
+          objections[row]++;
+        }
+      }
+    }
+  }
+
   /**
    * Whether more of the log's witnesses have endorsed the row than can be liars, or most of them.
    */
-  private boolean isWitnessed(int row, BitSet voters, Roster roster, Cells cells) {
+  private boolean isWitnessed(int row, Roster roster, Cells cells) {
     int needed = Math.min(roster.liarsAtMost(), cells.count() / 2) + 1;
-    return IntStream.range(0, cells.count())
-            .map(cell -> cells.witness(cell, rows.get(row).log()))
-            .filter(seat ->
-                voters.get(seat) && !Objects.requireNonNull(exceptBySeat.get(seat)).get(row))
-            .limit(needed)
-            .count()
-        == needed;
+    for (int cell = 0; cell < cells.count() && needed > 0; cell++) {
+      int seat = cells.witness(cell, rows.get(row).log());
+      if (voters.get(seat) && (objections[row] == 0 || !exceptBySeat.get(seat).get(row))) {
+        needed--;
+      }
+    }
+    return needed == 0;
   }
 }
