@@ -1,6 +1,7 @@
 package repmesh.core.bytes;
 
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
@@ -80,7 +81,15 @@ public final class ByteWriter {
   }
 
   public byte[] toBytes() {
-    return Arrays.copyOf(buffer, size);
+    // A full buffer is never written to again.
+    return size == buffer.length ? buffer : Arrays.copyOf(buffer, size);
+  }
+
+  /** Of all that was written. */
+  public Hash hash() {
+    MessageDigest digest = Hash.digest();
+    digest.update(buffer, 0, size);
+    return Hash.read(new ByteReader(digest.digest()));
   }
 
   public static byte[] encode(Consumer<ByteWriter> write) {

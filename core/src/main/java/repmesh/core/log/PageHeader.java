@@ -79,9 +79,12 @@ public record PageHeader(
 
   /** Hashes the header each time. A {@link Page} remembers the result. */
   public Head head() {
-    return number == 0
-        ? Head.NONE
-        : new Head(number, Hash.of(isLegacy() ? extension : ByteWriter.encode(this::write)));
+    if (number == 0 || isLegacy()) {
+      return number == 0 ? Head.NONE : new Head(number, Hash.of(extension));
+    }
+    var out = new ByteWriter();
+    write(out);
+    return new Head(number, out.hash());
   }
 
   /** Whether the page was signed before disk version 9. Such pages come first in their log. */

@@ -18,6 +18,9 @@ public final class SectionsRun {
 
   private byte[] last = {};
 
+  /** What earlier heartbeats have left in it only fails to match. */
+  private char[] index = {};
+
   public Sections read(ByteReader in) {
     int length = in.upTo(2 * Sections.MAX_BYTES);
     last =
@@ -54,7 +57,7 @@ public final class SectionsRun {
   /** There is one place for each hash code, so bytes that are made to collide only go plain. */
   private byte[] piecesOf(byte[] next) {
     var earlier = ByteBuffer.wrap(last);
-    var index = new char[1 << INDEX_BITS];
+    index = index.length == 0 ? new char[1 << INDEX_BITS] : index;
     for (int at = last.length - Long.BYTES; at >= 0; at--) {
       index[placeOf(earlier.getLong(at))] = (char) at;
     }
@@ -63,7 +66,7 @@ public final class SectionsRun {
     int room = MOST_COPIED_BYTES;
     int plainFrom = 0;
     for (int at = 0; at + Long.BYTES <= next.length && room >= Long.BYTES; ) {
-      int from = index[placeOf(words.getLong(at))];
+      int from = Math.min(last.length, index[placeOf(words.getLong(at))]);
       int most = Math.min(room, Math.min(next.length - at, last.length - from));
       int differs = Arrays.mismatch(next, at, at + most, last, from, from + most);
       int copied = differs < 0 ? most : differs;

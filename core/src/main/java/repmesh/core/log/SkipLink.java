@@ -63,7 +63,7 @@ public record SkipLink(Hash target, Hash beyond) {
   }
 
   static Hash commit(Hash target, Hash beyond) {
-    var out = new ByteWriter();
+    var out = new ByteWriter(8 * Long.BYTES);
     target.write(out);
     beyond.write(out);
     return Hash.of(out.toBytes());
