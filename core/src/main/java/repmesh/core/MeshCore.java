@@ -357,6 +357,11 @@ public final class MeshCore {
     return !isLogged && atOnce.isEmpty();
   }
 
+  /** How soon this node may sign its next page. */
+  public long nextPageInMillis() {
+    return replication.nextPageInMillis();
+  }
+
   /** Reads up to {@code limit} entries of a known reporter's log. Answers once. */
   public void read(int reporter, long fromSeq, int limit, boolean local, Consumer<Reading> done) {
     storedLogs.read(reporter, fromSeq, limit, local, done);

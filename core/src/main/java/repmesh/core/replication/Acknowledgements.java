@@ -58,12 +58,23 @@ final class Acknowledgements {
 
   /** Of the requests whose pages are not stored. The wait for a final head is no backlog. */
   int unstoredEntries() {
-    return entries
-        - signed.stream().takeWhile(this::isStored).mapToInt(it -> it.post.entries().size()).sum();
+    int unstored = entries;
+    for (Signed request : signed) {
+      if (!isStored(request)) {
+        break;
+      }
+      unstored -= request.post.entries().size();
+    }
+    return unstored;
   }
 
   @Nullable Post oldestUnstored() {
-    return signed.stream().dropWhile(this::isStored).map(Signed::post).findFirst().orElse(null);
+    for (Signed request : signed) {
+      if (!isStored(request)) {
+        return request.post;
+      }
+    }
+    return null;
   }
 
   private boolean isStored(Signed request) {

@@ -154,7 +154,7 @@ final class Author {
         clock.uptimeMillis());
   }
 
-  private long pageDueMillis() {
+  long pageDueMillis() {
     boolean isFull = queue.entries() >= PageHeader.MAX_ENTRIES / 2;
     long paceMillis = isFull ? 0 : Timing.stretchedPageMillis(gapMillis(), rounds.paceMillis());
     return pageMillis

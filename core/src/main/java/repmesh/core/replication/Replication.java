@@ -412,6 +412,10 @@ public final class Replication {
     return Math.min(maySign ? author.poll() : Long.MAX_VALUE, receipts.poll());
   }
 
+  public long nextPageInMillis() {
+    return Math.max(author.pageDueMillis(), clock.uptimeMillis()) - clock.uptimeMillis();
+  }
+
   /** Whether a verdict of that time has too little life left to make a block everywhere. */
   private boolean hasExpired(long stampMillis, long lifeMillis) {
     return clock.nowMillis() - stampMillis

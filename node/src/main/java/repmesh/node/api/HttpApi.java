@@ -136,7 +136,8 @@ public final class HttpApi implements AutoCloseable {
     // A sensor reads these two lists to know whom to spare.
     ByToken<Budget> partnerLists = withRoomForReporters();
     List<Route> routes = new ArrayList<>();
-    routes.addAll(new LogRoutes(core, answers, metrics::acknowledged).routes());
+    routes.addAll(
+        new LogRoutes(core, answers, metrics::acknowledged, server::expectPageIn).routes());
     routes.addAll(
         new DecisionRoutes(core, walks, offload, events, streams, withRoomForReporters()).routes());
     routes.addAll(new StatusRoutes(core, threshold, enforcers, sensors, answers).routes());

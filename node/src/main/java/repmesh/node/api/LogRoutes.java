@@ -51,8 +51,14 @@ final class LogRoutes {
   private final CompletableFuture<LogId> ownId;
   private final Budget answers;
   private final LongConsumer acknowledgedInNanos;
+  private final LongConsumer nextPageInMillis;
 
-  LogRoutes(CoreCalls core, Budget answers, LongConsumer acknowledgedInNanos) {
+  LogRoutes(
+      CoreCalls core,
+      Budget answers,
+      LongConsumer acknowledgedInNanos,
+      LongConsumer nextPageInMillis) {
+    this.nextPageInMillis = nextPageInMillis;
     this.core = core;
     this.ownId = core.ask(node -> LogId.of(node.status().self()));
     this.answers = answers;
@@ -82,6 +88,7 @@ final class LogRoutes {
                 entries.stream().filter(it -> !node.hasVerdictFor(it)).forEach(unmatched::add);
               }
               node.post(entries, key, done);
+              nextPageInMillis.accept(node.nextPageInMillis());
             })
         .thenCombine(
             ownId,

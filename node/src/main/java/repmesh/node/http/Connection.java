@@ -30,7 +30,6 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.MalformedException;
 import repmesh.node.logbook.Logbook;
-import repmesh.node.net.CpuWait;
 
 /**
  * One client's requests, answered in the order they came.
@@ -40,14 +39,12 @@ import repmesh.node.net.CpuWait;
  * Nothing behind a GET is parsed until it is answered, so a client that may only read has one
  * request in memory at a time.
  *
- * <p>Each wake-up starts with cold caches, and costs more than a small post. So while a client has
- * several posts unanswered, its next ones gather in the socket for a moment.
+ * <p>While a client has several posts unanswered, its next ones gather for a {@link PostPause}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which we hear.
 final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logbook LOG = Logbook.of(Connection.class);
   private static final AtomicLong COUNT = new AtomicLong();
-  private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   /** Decides what a connection may take up, by the token that it shows. */
   interface Admission {
@@ -63,7 +60,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final Limits limits;
   private final IntConsumer statusSent;
   private final Admission admission;
-  private final CpuWait cpuWait;
+  private final PostPause pause;
   private final long number = COUNT.incrementAndGet();
   private final RequestDecoder decoder = new RequestDecoder(this::nextInput, this::throttle);
   private final ArrayDeque<Exchange> unanswered = new ArrayDeque<>();
@@ -85,8 +82,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       Limits limits,
       IntConsumer statusSent,
       Admission admission,
-      CpuWait cpuWait) {
-    this.cpuWait = cpuWait;
+      PostPause pause) {
+    this.pause = pause;
     this.channel = channel;
     this.router = router;
     this.limits = limits;
@@ -146,7 +143,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (!isGathering && incoming == null && unanswered.size() > 1) {
       isGathering = true;
       throttle();
-      long nanos = GATHER_NANOS + cpuWait.restNanos(System.nanoTime());
+      long nanos = pause.nanos(System.nanoTime());
       channel.eventLoop().schedule(this::endGathering, nanos, TimeUnit.NANOSECONDS);
     }
   }

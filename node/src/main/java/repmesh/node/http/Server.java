@@ -56,7 +56,7 @@ final class Server implements Executor, AutoCloseable {
   /** Bouncers that poll, or take a long list. Newer strangers do not push them out. */
   private final Set<Connection> sheltered = new LinkedHashSet<>();
 
-  private final CpuWait cpuWait = new CpuWait();
+  private final PostPause pause = new PostPause(new CpuWait(), System.nanoTime());
   private final Limits limits;
   private final Budget requests;
   private final Budget readersRequests;
@@ -120,6 +120,11 @@ final class Server implements Executor, AutoCloseable {
     loop.scheduleWithFixedDelay(survivor, millis, millis, TimeUnit.MILLISECONDS);
   }
 
+  /** On any thread: posts that are read within so long are in time for the next page. */
+  public void expectPageIn(long millis) {
+    pause.expectPageAt(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis));
+  }
+
   public int connectionCount() {
     return connections.size();
   }
@@ -150,7 +155,7 @@ final class Server implements Executor, AutoCloseable {
       channel.close();
       return;
     }
-    var connection = new Connection(channel, router, limits, statusSent, new Rooms(), cpuWait);
+    var connection = new Connection(channel, router, limits, statusSent, new Rooms(), pause);
     connections.add(connection);
     channel
         .closeFuture()

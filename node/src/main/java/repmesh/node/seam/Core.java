@@ -460,4 +460,9 @@ public final class Core {
   public void invite(Key guest, String name, Consumer<Invitation> done) {
     core.invite(guest, name, done);
   }
+
+  /** How soon this node may sign its next page. */
+  public long nextPageInMillis() {
+    return core.nextPageInMillis();
+  }
 }
