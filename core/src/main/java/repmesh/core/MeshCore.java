@@ -20,6 +20,7 @@ import repmesh.core.explain.Question;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.handover.Handover;
 import repmesh.core.host.Diagnostics;
+import repmesh.core.host.Every;
 import repmesh.core.host.Machine;
 import repmesh.core.host.PeerLinks;
 import repmesh.core.host.Peers;
@@ -130,6 +131,8 @@ public final class MeshCore {
   private final Handover handover;
   private final Inquiries inquiries;
   private final LateOutcomes lateOutcomes;
+  private final Rules rules;
+  private final Every expiryReviews = new Every(Timing.PROMISE_MILLIS);
   private long tickDueMillis;
   private long signedUptimeMillis = Integer.MIN_VALUE;
   private long confidenceHeard;
@@ -149,6 +152,7 @@ public final class MeshCore {
       @Nullable Invitation invitation,
       Listener listener) {
     this.listener = listener;
+    this.rules = rules;
     links = machine.links();
     diagnostics = new Diagnostics(listener::warn);
     SavedMembership saved = SavedMembership.load(machine, roster, invitation);
@@ -365,6 +369,11 @@ public final class MeshCore {
   /** Reads up to {@code limit} entries of a known reporter's log. Answers once. */
   public void read(int reporter, long fromSeq, int limit, boolean local, Consumer<Reading> done) {
     storedLogs.read(reporter, fromSeq, limit, local, done);
+  }
+
+  /** Entries from before this time are no longer kept. 0 if none has expired. */
+  public long expiredBeforeMillis() {
+    return storedLogs.expiredBeforeMillis();
   }
 
   /** The page up to which this node knows that a log can no longer change. */
@@ -649,6 +658,21 @@ public final class MeshCore {
     pageIndex.tick();
     lateOutcomes.tick(condition() == Condition.FRESH, gossip.isBehind());
     inquiries.tick(condition() == Condition.FRESH);
+    if (expiryReviews.isDue(clock.uptimeMillis())) {
+      reviewExpiry();
+    }
+  }
+
+  /**
+   * Only a fresh node knows the roster, the blocks and the outcomes. No clock of its own counts.
+   */
+  private void reviewExpiry() {
+    long heldFromMillis = certification.heldFromMillis() - rules.lifeMillis();
+    storedLogs.reviewExpiry(
+        certification.newestTurnMillis() - clock.widestDoubt().gainedMillis(),
+        condition() == Condition.FRESH
+            ? Math.min(heldFromMillis, lateOutcomes.judgedFromMillis())
+            : 0);
   }
 
   /** Comes after any page that is due, since each heartbeat costs every node a signature. */

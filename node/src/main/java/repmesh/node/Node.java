@@ -81,7 +81,7 @@ public final class Node implements AutoCloseable {
         RosterRules.checkHeap(old.roster(), Runtime.getRuntime().maxMemory());
         migration.check(old, values::get);
       }
-      FileDisk disk = FileDisk.open(config.dataDir(), this::atNextBeat);
+      FileDisk disk = FileDisk.open(config.dataDir(), this::atNextBeat, config.volumePages());
       stops.push(disk::close);
       // The roster file may be older than the disk's, or a draft that lost to another.
       Directory members = CoreStart.directoryAtStart(config, own, disk::load, verifier);

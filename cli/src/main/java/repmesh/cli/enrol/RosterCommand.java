@@ -315,7 +315,7 @@ public final class RosterCommand {
 
   @Command(
       description =
-          "Set the mesh's threshold, verdict_life_seconds, block_hold_seconds or evidence_mib.")
+          "Set the mesh's threshold, verdict_life_seconds, block_hold_seconds, evidence_mib or log_retention_days.")
   void set(
       @Mixin Target target,
       @Parameters(

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.EvidenceBudget;
+import repmesh.core.log.LogRetention;
 import repmesh.core.roster.Lineage;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
@@ -29,13 +30,14 @@ final class RosterReport {
   }
 
   String summary() {
-    return "%s, version %d, %d seats%s%s: %s"
+    return "%s, version %d, %d seats%s%s%s: %s"
         .formatted(
             roster.charter().name(),
             roster.version(),
             roster.seatCount(),
             roster.isOneSeatAQuorum() ? ", so any one of them can block anything" : "",
             waiting(),
+            retention(),
             problem == null ? "signed, and ready to publish" : problem);
   }
 
@@ -84,6 +86,14 @@ final class RosterReport {
     Seat(Reporter row) {
       this(row.name(), row.site(), row.address(), row.key().toString(), row.waiting());
     }
+  }
+
+  /** Whoever signs the roster sees this. */
+  private String retention() {
+    return LogRetention.millis(roster) == LogRetention.FOR_GOOD
+        ? ""
+        : ", DELETES entries after %s days"
+            .formatted(roster.setting(LogRetention.SETTING).getFirst());
   }
 
   private String waiting() {

@@ -43,6 +43,7 @@ public final class LogCommand implements Callable<Integer> {
   private static final String ROW = "%-10s  %-14s  %-10s  %-10s  %-20s  %s%n";
 
   private static final Pattern STOPPED_AT = Pattern.compile("entry ([0-9]{1,18})");
+  private static final Pattern EXPIRED_THROUGH = Pattern.compile("entries up to ([0-9]{1,18})");
 
   @Spec private CommandSpec command;
 
@@ -91,6 +92,11 @@ public final class LogCommand implements Callable<Integer> {
   /** Whether the last batch ended before an entry that the node could not give. */
   private boolean isCutShort;
 
+  private long expiredThrough;
+
+  /** What the JSON says of entries that were left out since they have expired. */
+  private String expiredField = "";
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (limit < 1 || (fromSeq != null && fromSeq < 1)) {
@@ -125,8 +131,8 @@ public final class LogCommand implements Callable<Integer> {
     long next = first;
     int count;
     do {
-      count = read(id, next, BATCH).size();
-      next += count;
+      count = readKept(id, next, BATCH).size();
+      next = Math.max(next, expiredThrough + 1) + count;
     } while (count == BATCH);
     return Math.max(first, next - limit + (isCutShort ? 1 : 0));
   }
@@ -141,7 +147,7 @@ public final class LogCommand implements Callable<Integer> {
   }
 
   /** Only a short batch shows the end. {@code lastSeq} is merely what the node had heard of. */
-  private void print(String id, long first, long most, long lastSeq)
+  private void print(String id, long asked, long most, long lastSeq)
       throws IOException, InterruptedException {
     PrintWriter out = command.commandLine().getOut();
     if (isSearch()) {
@@ -153,7 +159,11 @@ public final class LogCommand implements Callable<Integer> {
           out);
       return;
     }
-    JsonNode entries = read(id, first, most);
+    JsonNode entries = fromSeq == null ? readKept(id, asked, most) : read(id, asked, most);
+    long first = Math.max(asked, expiredThrough + 1);
+    if (first > asked) {
+      leftOut("\"expired_through\":" + expiredThrough, "up to " + expiredThrough);
+    }
     out.print(heading(id));
     try (var progress = new Progress("entries", command.commandLine().getErr())) {
       long shown = 0;
@@ -205,6 +215,10 @@ public final class LogCommand implements Callable<Integer> {
     try {
       while (true) {
         isComplete &= found.required("complete").asBoolean();
+        if (found.has("expired_before") && expiredField.isEmpty()) {
+          JsonNode time = found.required("expired_before");
+          leftOut("\"expired_before\":" + time, "from before " + time.asString());
+        }
         for (JsonNode entry : found.required("entries")) {
           if (!log.equals(id)) {
             ((ObjectNode) entry).put("reporter", log);
@@ -246,9 +260,30 @@ public final class LogCommand implements Callable<Integer> {
 
   private void end(boolean isComplete, PrintWriter out) {
     if (result.isJson()) {
-      out.println(isComplete ? "]}" : "],\"incomplete\":true}");
+      out.println("]" + expiredField + (isComplete ? "}" : ",\"incomplete\":true}"));
     }
     out.flush();
+  }
+
+  private void leftOut(String field, String which) {
+    expiredField = "," + field;
+    command.commandLine().getErr().printf("Entries %s have expired.%n", which);
+  }
+
+  /** Begins after the entries that have expired, and notes where they end. */
+  private JsonNode readKept(String id, long from, long most)
+      throws IOException, InterruptedException {
+    while (true) {
+      try {
+        return read(id, Math.max(from, expiredThrough + 1), most);
+      } catch (NodeClient.Refusal refusal) {
+        Matcher last = EXPIRED_THROUGH.matcher(String.valueOf(refusal.getMessage()));
+        if (refusal.status() != 410 || !last.find()) {
+          throw refusal;
+        }
+        expiredThrough = Long.parseLong(last.group(1));
+      }
+    }
   }
 
   /** A liar can seal entries that nobody stores. Those before them are still shown. */

@@ -64,6 +64,9 @@ public final class StatusCommand implements Callable<Integer> {
         table.row("", "%s: %s".formatted(site.required("site").asString(), heard(site)));
       }
     }
+    if (status.has("expired_before")) {
+      table.row("logs", "expired before " + status.required("expired_before").asString());
+    }
     for (JsonNode enforcer : status.path("enforcers")) {
       table.row(enforcer.required("name").asString(), work(enforcer));
     }

@@ -247,6 +247,11 @@ public final class Certification {
     return certified.keptFromMillis();
   }
 
+  /** No block that is still held has an earlier quorum, and no evidence is older. */
+  public long heldFromMillis() {
+    return Math.min(history.floorMillis(), horizonMillis());
+  }
+
   /** For how long the oldest block that this node has found has waited for its certificate. */
   public long blockWaitMillis() {
     FoundAttacks.Found oldest = attacks.oldestDue();

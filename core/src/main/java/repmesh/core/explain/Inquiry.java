@@ -80,7 +80,7 @@ final class Inquiry {
     likeliest = planTallies(accusing, rosters);
     if (past == null) {
       planFromEvidence(accusing, certification);
-    } else {
+    } else if (past.atMillis() >= context.logs().expiredBeforeMillis()) {
       planFromLogs();
     }
     rounds = new SearchRounds(context, (page, said) -> offer(page.reporter(), said, page));

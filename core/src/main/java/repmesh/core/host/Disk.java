@@ -1,5 +1,6 @@
 package repmesh.core.host;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public interface Disk {
   long SOON_MILLIS = 25;
 
-  /** Whole pages, kept until an operator archives them. Covered by {@link #sync}. */
+  /** Whole pages, kept until they are archived or expire. Covered by {@link #sync}. */
   Shelf vault();
 
   /** Covered by {@link #sync}. A node asks for it once, at its start. */
@@ -40,6 +41,12 @@ public interface Disk {
 
   /** As {@link #sync}, but may wait so long for another sync to share. Each writes 4 KiB. */
   void syncWithin(long millis, Runnable done);
+
+  /**
+   * Until the next call, the vault may delete each log's first pages: those stamped before that
+   * time, up to the log's number here. They and the gaps among them then count as archived.
+   */
+  default void expire(long beforeMillis, Map<Integer, Long> lastPages) {}
 
   /** What is wrong with the disk, in words for an operator, or null if all is well. */
   @Nullable String failure();

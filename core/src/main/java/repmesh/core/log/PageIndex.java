@@ -123,6 +123,11 @@ public final class PageIndex {
     pages = new PageStore(shelf);
   }
 
+  /** The last place on a log's index shelf that has nothing of any page after that one. */
+  public static long lastPlaceThrough(long page) {
+    return page / SEGMENT_PAGES * SEGMENT_SLOTS;
+  }
+
   /**
    * Begins a search of one log. Both ends of the time are included.
    *

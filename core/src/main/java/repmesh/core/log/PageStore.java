@@ -18,7 +18,7 @@ public record PageStore(Shelf shelf, Consumer<StoredPage> afterPut) {
     afterPut.accept(stored);
   }
 
-  /** Whether an operator has moved the page off this disk. */
+  /** Whether an operator has moved the page off this disk, or it has expired here. */
   public boolean isArchived(int reporter, long number) {
     return archivedThrough(reporter, number) > 0;
   }

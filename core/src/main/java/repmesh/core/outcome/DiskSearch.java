@@ -54,6 +54,7 @@ final class DiskSearch {
 
   private Set<LateOutcome> outcomes = Set.of();
   private long newestMillis = NEVER;
+  private long oldestMillis = Long.MAX_VALUE;
   private int log;
   private @Nullable PrefixScan scan;
 
@@ -83,9 +84,11 @@ final class DiskSearch {
   void follow(Set<LateOutcome> next) {
     byPrefix.clear();
     newestMillis = NEVER;
+    oldestMillis = Long.MAX_VALUE;
     for (LateOutcome outcome : next) {
       byPrefix.computeIfAbsent(outcome.prefix(), _ -> new ArrayList<>(1)).add(outcome);
       newestMillis = Math.max(newestMillis, outcome.toMillis());
+      oldestMillis = Math.min(oldestMillis, outcome.fromMillis());
       if (!outcomes.contains(outcome)) {
         waiting.add(outcome);
       }
@@ -93,6 +96,10 @@ final class DiskSearch {
     outcomes = next;
     waiting.retainAll(next);
     list.keepOnly(next);
+  }
+
+  long oldestMillis() {
+    return oldestMillis;
   }
 
   List<LateOutcome> outcomesOn(Prefix prefix) {

@@ -181,6 +181,11 @@ public final class LateOutcomes {
     scores.foundUntil(foundMillis, foundMillis >= freshSinceMillis);
   }
 
+  /** Late debts are counted anew from the pages since this time. Only after a fresh tick. */
+  public long judgedFromMillis() {
+    return search.oldestMillis();
+  }
+
   /** Of a quorum's outcomes, only those that have judged a verdict. */
   public Reports reports() {
     return new Reports(

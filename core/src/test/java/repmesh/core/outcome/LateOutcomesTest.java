@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -15,6 +16,7 @@ import repmesh.core.credibility.JudgedVerdict;
 import repmesh.core.credibility.LateOutcome;
 import repmesh.core.evidence.Stance;
 import repmesh.core.gossip.PageSigner;
+import repmesh.core.log.LogRetention;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.entry.Category;
@@ -71,6 +73,28 @@ class LateOutcomesTest {
       mesh.run(1_000);
       assertThat(mesh.nodes()).allMatch(node -> owes(node, 0, 30));
     }
+  }
+
+  @Test
+  void thePagesThatADebtRestsOnDoNotExpire() {
+    mesh = new TestMesh(6, 1, new Rules(0.21, MINUTE, MINUTE));
+    mesh.awaitAll(MINUTE, node -> node.core().unreadyReason() == null);
+    operators = optIn();
+    post(0, Kind.ATTACK, 0, 60);
+    post(0, Kind.ATTACK, 100, 101);
+    publish(false, 0, 60);
+    awaitDebt(0, 60);
+    Roster roster = mesh.node(0).core().roster().roster();
+    Roster brief = roster.set(Map.of(LogRetention.SETTING, List.of("0.001")));
+    mesh.node(0).core().enrol(TestMesh.sign(brief), _ -> {});
+    mesh.run(20 * MINUTE);
+
+    wipe(0, 1);
+    mesh.run(3 * MINUTE);
+    assertThat(mesh.nodes()).allMatch(node -> judged(node, true) == 60 && owes(node, 0, 60));
+
+    restartAll(31 * LateOutcome.DAY_MILLIS);
+    mesh.awaitAll(20 * MINUTE, node -> node.data().ceiling(0, 1) != 1);
   }
 
   @Test

@@ -14,6 +14,8 @@ import repmesh.core.host.SegmentLog;
 import repmesh.core.host.Shelf;
 import repmesh.core.host.SideRecord;
 import repmesh.core.host.Spool;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.StoredPage;
 
 /** A folder in memory, behind every storage port. A power cut loses what was not synced. */
 public final class MemoryFolder implements Disk, Shelf, SegmentLog {
@@ -93,6 +95,22 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
     write(content ->
         content.pages.subMap(new Place(reporter, 0), new Place(reporter, through + 1)).clear());
     flush();
+  }
+
+  @Override
+  public void expire(long beforeMillis, Map<Integer, Long> lastPages) {
+    lastPages.forEach((log, last) -> {
+      long through = 0;
+      for (long next; (next = ceiling(log, through + 1)) != 0 && next <= last; through = next) {
+        StoredPage stored = new PageStore(this).get(log, next);
+        if (stored == null || stored.page().stampMillis() >= beforeMillis) {
+          break;
+        }
+      }
+      if (through > 0) {
+        archive(log, Math.max(through, archivedThrough.getOrDefault(log, 0L)));
+      }
+    });
   }
 
   /** From now on it shows no page, as a disk whose files cannot be opened. */

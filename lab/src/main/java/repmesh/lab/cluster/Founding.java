@@ -9,7 +9,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import repmesh.core.log.EvidenceBudget;
 import repmesh.core.policy.PolicyKeys;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Key;
@@ -103,7 +102,7 @@ final class Founding {
           if (SET_PER_NODE.contains(key)) {
             throw new ClusterException(key + " cannot be set: the cluster sets it per node");
           }
-          if (!key.equals(EvidenceBudget.SETTING)) {
+          if (!RosterRules.ROSTER_ONLY.contains(key)) {
             settings.override(List.of(key + "=" + value));
           }
         });
@@ -134,7 +133,7 @@ final class Founding {
       throw new ClusterException("make a folder for the operators' keys", e);
     }
     List<String> rules =
-        Stream.concat(RosterRules.NAMES.stream(), Stream.of(EvidenceBudget.SETTING))
+        Stream.concat(RosterRules.NAMES.stream(), RosterRules.ROSTER_ONLY.stream())
             .filter(layout.settings()::containsKey)
             .map(name -> name + "=" + layout.settings().get(name))
             .toList();

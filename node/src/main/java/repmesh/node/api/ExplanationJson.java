@@ -25,7 +25,18 @@ record ExplanationJson(
     List<PolicyView.InForce> policy,
     @Nullable Block repeatHold,
     @Nullable SparedAddress spared,
-    @Nullable PastState past) {
+    @Nullable PastState past,
+    long expiredBeforeMillis) {
+  /** Whether verdicts that counted at that earlier time may be gone. */
+  boolean hasExpired() {
+    Block block = why.subject().block();
+    long fromMillis =
+        Math.min(
+            why.atMillis() - why.rules().lifeMillis(),
+            block == null ? Long.MAX_VALUE : block.untilMillis() - why.rules().spanMillis());
+    return past != null && fromMillis < expiredBeforeMillis;
+  }
+
   void writeHead(JsonGenerator out) {
     Subject subject = why.subject();
     Block block = subject.block();
@@ -36,7 +47,7 @@ record ExplanationJson(
       out.writeBooleanProperty("stale", why.stale());
       out.writeStringProperty("summary", Reasons.of(why, policy, repeatHold, spared));
     } else {
-      new PastReasons(why, past).write(out);
+      new PastReasons(why, past, hasExpired() ? expiredBeforeMillis : 0).write(out);
     }
     out.writeNumberProperty("support", subject.decision().support());
     out.writeNumberProperty("clear", subject.decision().clear());

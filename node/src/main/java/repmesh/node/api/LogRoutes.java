@@ -199,16 +199,34 @@ final class LogRoutes {
         .thenCompose(logs -> choose(logs, false))
         .thenApply(
             log -> new EntryQuery(log.number(), prefix, sinceMillis, untilMillis, fromPage, limit))
-        .thenCompose(
-            query -> core.<EntryQuery.Matches>await((node, done) -> node.search(query, done)))
-        .thenApply(this::listFound);
+        .thenCompose(query ->
+            core.ask(Core::expiredBeforeMillis).thenCompose(millis -> searchSince(millis, query)));
   }
 
-  private Answer listFound(EntryQuery.Matches matches) {
+  private CompletableFuture<Answer> searchSince(long expiredBeforeMillis, EntryQuery asked) {
+    if (asked.untilMillis() < expiredBeforeMillis) {
+      return completedFuture(
+          Expired.answer("The entries of that time", expiredBeforeMillis, _ -> {}));
+    }
+    var query =
+        new EntryQuery(
+            asked.log(),
+            asked.prefix(),
+            Math.max(asked.sinceMillis(), expiredBeforeMillis),
+            asked.untilMillis(),
+            asked.fromPage(),
+            asked.limit());
+    long leftOutMillis = asked.sinceMillis() < expiredBeforeMillis ? expiredBeforeMillis : 0;
+    return core.<EntryQuery.Matches>await((node, done) -> node.search(query, done))
+        .thenApply(matches -> listFound(matches, leftOutMillis));
+  }
+
+  private Answer listFound(EntryQuery.Matches matches, long expiredBeforeMillis) {
     return Listing.answer(
         answers,
         out -> {
           out.writeBooleanProperty("complete", matches.isComplete());
+          Expired.writeTime(expiredBeforeMillis, out);
           if (matches.nextPage() > 0) {
             out.writeNumberProperty("resume", matches.nextPage());
           }
@@ -299,6 +317,7 @@ final class LogRoutes {
   private static boolean hasEntries(Reading reading) {
     return switch (reading) {
       case Reading.Unavailable it -> throw unavailable(it.reason());
+      case Reading.Expired _ -> true;
       case Reading.Entries found -> !found.entries().isEmpty();
     };
   }
@@ -315,6 +334,11 @@ final class LogRoutes {
     return switch (reading) {
       case Reading.Unavailable it ->
           unavailable(it.reason()).toAnswer(out -> writeWhatIsKnown(it, out));
+      case Reading.Expired(long nextSeq, long beforeMillis) ->
+          Expired.answer(
+              "The entries up to " + (nextSeq - 1),
+              beforeMillis,
+              out -> out.writeNumberProperty("expired_through", nextSeq - 1));
       case Reading.Entries(long firstSeq, List<Entry> entries) -> {
         if (entries.size() > MAX_LIMIT) {
           throw Problem.badField(

@@ -8,13 +8,18 @@ import repmesh.core.status.Condition;
 import repmesh.node.http.Json;
 import tools.jackson.core.JsonGenerator;
 
-/** Says what held at an earlier time, and how far this node can know that. */
-record PastReasons(Explanation why, PastState past) {
+/**
+ * Says what held at an earlier time, and how far this node can know that.
+ *
+ * @param expiredBeforeMillis 0 unless verdicts of that time may be gone
+ */
+record PastReasons(Explanation why, PastState past, long expiredBeforeMillis) {
   void write(JsonGenerator out) {
     out.writeStringProperty("state", isKnown() ? Json.word(why.subject().state()) : "unknown");
     out.writeBooleanProperty("stale", past.condition() == Condition.STALE);
     out.writeBooleanProperty("recorded", past.condition() != Condition.SYNCING);
     out.writeStringProperty("summary", summary());
+    Expired.writeTime(expiredBeforeMillis, out);
   }
 
   /**
@@ -24,7 +29,8 @@ record PastReasons(Explanation why, PastState past) {
   private boolean isKnown() {
     State state = why.subject().state();
     return switch (past.condition()) {
-      case FRESH -> true;
+      // Only the verdicts show whether it was watched.
+      case FRESH -> state != State.NONE || expiredBeforeMillis == 0;
       case STALE -> state != State.NONE && state != State.WATCH;
       case SYNCING -> false;
     };
@@ -34,7 +40,11 @@ record PastReasons(Explanation why, PastState past) {
     var sentences =
         new StringJoiner(" ").add(isKnown() ? state() : "Its state then is unknown here.");
     switch (past.condition()) {
-      case FRESH -> {}
+      case FRESH -> {
+        if (!isKnown()) {
+          sentences.add("It was not blocked, but may have been watched.");
+        }
+      }
       case STALE ->
           sentences.add(
               "This node was stale, so the mesh may have decided otherwise. Ask another node.");
@@ -70,6 +80,10 @@ record PastReasons(Explanation why, PastState past) {
   }
 
   private String evidence() {
+    if (expiredBeforeMillis > 0) {
+      return "Verdicts from before %s have expired, so those of that time can no longer be shown in full."
+          .formatted(Json.time(expiredBeforeMillis));
+    }
     if (!why.progress().done()) {
       return "The logs are being searched.";
     }

@@ -45,6 +45,7 @@ final class StatusRoutes {
       Roster inForce,
       @Nullable String rosterWaitsFor,
       boolean isRosterHandedOver,
+      long expiredBeforeMillis,
       List<String> writeObstacles,
       List<String> warnings,
       double sharedErrors) {
@@ -56,6 +57,7 @@ final class StatusRoutes {
           node.rosterInForce(),
           node.rosterWaitsFor(),
           node.isRosterHandedOver(),
+          node.expiredBeforeMillis(),
           node.writeObstacles(),
           node.warnings(),
           node.sharedErrors());
@@ -118,6 +120,7 @@ final class StatusRoutes {
         .shortOfCopies()
         .forEach(log -> out.writeString(directory.get(log).key().toString()));
     out.writeEndArray();
+    Expired.writeTime(at.expiredBeforeMillis, out);
     out.writeStringProperty("disk_failure", status.diskFailure());
     out.writeStringProperty("mesh_time", Instant.ofEpochMilli(status.meshMillis()).toString());
     out.writeNumberProperty("clock_error_ms", status.clockErrorMillis());

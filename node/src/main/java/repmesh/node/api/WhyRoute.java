@@ -99,6 +99,9 @@ final class WhyRoute {
 
   private Answer proof(ExplanationJson json) {
     Explanation why = json.why();
+    if (json.hasExpired()) {
+      return Expired.answer("The verdicts for that proof", json.expiredBeforeMillis(), _ -> {});
+    }
     Source document =
         Listing.streamed(
             answers,
@@ -142,7 +145,8 @@ final class WhyRoute {
                           : List.of(),
                       node.repeatHold(why.subject().prefix()),
                       question.past() == null ? node.sparedAs(question.asked()) : null,
-                      question.past())));
+                      question.past(),
+                      node.expiredBeforeMillis())));
     });
   }
 }

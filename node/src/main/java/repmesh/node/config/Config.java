@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Shelf;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.replication.PagePace;
 import repmesh.core.roster.Roster;
@@ -15,6 +16,7 @@ import repmesh.core.roster.Rules;
  * How one node is set up. {@code deploy/repmesh.toml} explains each key.
  *
  * @param invitationFile null unless the node is a guest
+ * @param volumePages only for a store that is yet to be made
  * @param retention null unless the node archives by itself
  * @param peerListen where it listens to peers; it dials from the same host
  * @param apiListen where the API speaks plain HTTP
@@ -26,6 +28,7 @@ public record Config(
     Path rosterFile,
     @Nullable Path invitationFile,
     Path dataDir,
+    int volumePages,
     @Nullable RetentionSettings retention,
     InetSocketAddress peerListen,
     InetSocketAddress apiListen,
@@ -42,6 +45,7 @@ public record Config(
           "roster_file",
           "invitation_file",
           "data_dir",
+          "volume_pages",
           "threshold",
           "verdict_life_seconds",
           "block_hold_seconds",
@@ -81,6 +85,7 @@ public record Config(
         rosterFile,
         invitationFile,
         dataDir,
+        volumePages,
         retention,
         peerListen,
         apiListen,
@@ -99,6 +104,9 @@ public record Config(
         path(in, "roster_file", folder),
         in.has("invitation_file") ? path(in, "invitation_file", folder) : null,
         path(in, "data_dir", folder),
+        in.has("volume_pages")
+            ? (int) in.whole("volume_pages", 2, Shelf.VOLUME_PAGES)
+            : Shelf.VOLUME_PAGES,
         RetentionSettings.read(in, folder),
         address(in, "peers.listen", new InetSocketAddress(PEER_PORT)),
         apiListen(in),

@@ -22,7 +22,8 @@ public record RetentionSettings(Path archiveDir, Duration age, long maxVaultByte
     in.require(
         in.has("archive_dir"),
         "archive_dir",
-        () -> "is missing: old pages are never deleted, so name a folder to move them to");
+        () ->
+            "is missing: this node deletes no page of its own accord, so name a folder to move them to");
     in.require(
         in.has("retain_days") || in.has("max_vault_gib"),
         "archive_dir",

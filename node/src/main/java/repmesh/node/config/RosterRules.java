@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.log.EvidenceBudget;
+import repmesh.core.log.LogRetention;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
 
@@ -18,6 +19,12 @@ public final class RosterRules {
   /** The same in a roster's settings as in a config. */
   public static final List<String> NAMES =
       List.of("threshold", "verdict_life_seconds", "block_hold_seconds");
+
+  /** Those that no config has. */
+  public static final List<String> ROSTER_ONLY =
+      List.of(EvidenceBudget.SETTING, LogRetention.SETTING);
+
+  private static final String FOR_GOOD = "forever";
 
   private static final String TOO_LONG_A_LIFE =
       "so many seats could sign more pages in a verdict's life than the evidence holds; shorten it"
@@ -43,12 +50,12 @@ public final class RosterRules {
     for (String assignment : assignments) {
       if (NAMES.contains(nameIn(assignment))) {
         ofRules.add(assignment);
-      } else if (assignment.contains("=") && nameIn(assignment).equals(EvidenceBudget.SETTING)) {
-        values.put(EvidenceBudget.SETTING, List.of(assignment.split("=", 2)[1].strip()));
+      } else if (assignment.contains("=") && ROSTER_ONLY.contains(nameIn(assignment))) {
+        values.put(nameIn(assignment), List.of(assignment.split("=", 2)[1].strip()));
       } else {
         throw new ConfigException(
             "cannot set %s; a roster sets %s, %s"
-                .formatted(assignment, String.join(", ", NAMES), EvidenceBudget.SETTING));
+                .formatted(assignment, String.join(", ", NAMES), String.join(", ", ROSTER_ONLY)));
       }
     }
     Rules rules = new Settings().override(lines(of(roster))).override(ofRules).rules();
@@ -57,8 +64,15 @@ public final class RosterRules {
       values.put(parts[0], List.of(parts[1]));
     }
     values.keySet().retainAll(assignments.stream().map(RosterRules::nameIn).toList());
+    values.replace(LogRetention.SETTING, List.of(FOR_GOOD), List.of());
     Roster next = roster.set(values);
     checkSetting(next);
+    if (!next.setting(LogRetention.SETTING).isEmpty()
+        && LogRetention.millis(next) == LogRetention.FOR_GOOD) {
+      throw new ConfigException(
+          "%s must be a number of days above 0, such as 90, or %s"
+              .formatted(LogRetention.SETTING, FOR_GOOD));
+    }
     if (!new EvidenceBudget(next).numbersAllPages()) {
       throw new ConfigException(TOO_LONG_A_LIFE);
     }

@@ -57,7 +57,10 @@ public final class DecisionHistory implements AutoCloseable {
   private long collectedMillis;
 
   private record Batch(
-      List<Consumer<HistoryWriter>> changes, Condition condition, long untilMillis) {
+      List<Consumer<HistoryWriter>> changes,
+      Condition condition,
+      long untilMillis,
+      long expiredBeforeMillis) {
     /** Zero if the condition has not changed. */
     long firstConditionMillis() {
       for (Consumer<HistoryWriter> change : changes) {
@@ -214,6 +217,7 @@ public final class DecisionHistory implements AutoCloseable {
         writer.became(batch.untilMillis, batch.condition);
       }
       collectedMillis = batch.untilMillis;
+      writer.expire(batch.expiredBeforeMillis);
       if (atOnce || writer.isDue(collectedMillis)) {
         writer.write(collectedMillis);
       }
@@ -252,7 +256,8 @@ public final class DecisionHistory implements AutoCloseable {
                   new Batch(
                       waiting.size() < MAX_WAITING ? waiting : everything(node, condition),
                       condition,
-                      node.meshMillis());
+                      node.meshMillis(),
+                      node.expiredBeforeMillis());
               waiting = new ArrayList<>();
               return batch;
             },

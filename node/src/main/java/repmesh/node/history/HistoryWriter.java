@@ -54,6 +54,7 @@ final class HistoryWriter {
   private @Nullable HistoryFile file;
   private long roomBytes;
   private long triedMillis;
+  private long expiredBeforeMillis;
 
   HistoryWriter(Path folder, Rules rules, long maxBytes) {
     this.folder = folder;
@@ -121,6 +122,11 @@ final class HistoryWriter {
     return prefixes;
   }
 
+  /** Records go with the logs, a whole file at a time. */
+  void expire(long beforeMillis) {
+    expiredBeforeMillis = beforeMillis;
+  }
+
   boolean hasFile() {
     return file != null;
   }
@@ -180,7 +186,9 @@ final class HistoryWriter {
       if (isTooOld || bytes > maxBytes || size == 0) {
         Files.delete(old.path());
       }
-      isTooOld = condition == Condition.FRESH && old.startMillis() <= nowMillis - KEPT_MILLIS;
+      isTooOld =
+          condition == Condition.FRESH
+              && old.startMillis() <= Math.max(nowMillis - KEPT_MILLIS, expiredBeforeMillis);
     }
   }
 

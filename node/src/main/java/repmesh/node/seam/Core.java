@@ -1,6 +1,7 @@
 package repmesh.node.seam;
 
 import java.util.ArrayList;
+import java.time.Instant;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -320,6 +321,14 @@ public final class Core {
    */
   public void changePolicy(
       List<SignedChange> changes, boolean mayRevive, Consumer<Policy.Copies> done) {
+    // Liars could keep the pages that suit them, and nobody would have the rest.
+    RefusedException.unless(
+        changes.stream()
+            .map(SignedChange::change)
+            .filter(it -> it.kind().equals(PolicyChange.OUTCOME) && !it.isRenewal())
+            .allMatch(it -> it.outcome().fromMillis() >= expiredBeforeMillis()),
+        "verdicts from before %s have expired, so no outcome may begin earlier"
+            .formatted(Instant.ofEpochMilli(expiredBeforeMillis())));
     if (mayRevive) {
       core.policy().submitOrRevive(changes, done);
     } else {
@@ -350,6 +359,11 @@ public final class Core {
 
   public void search(EntryQuery query, Consumer<EntryQuery.Matches> done) {
     core.search(query, done);
+  }
+
+  /** Entries from before this time are no longer kept. 0 if none has expired. */
+  public long expiredBeforeMillis() {
+    return core.expiredBeforeMillis();
   }
 
   public long meshMillis() {

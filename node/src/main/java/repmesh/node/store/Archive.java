@@ -32,7 +32,7 @@ public final class Archive {
   Archive(Path folder, int volumePages) throws IOException {
 
     for (StoreFolder store : StoreFolder.allIn(folder, new Drive())) {
-      sources.add(Volumes.toRead(store, volumePages));
+      sources.add(Volumes.toRead(store, store.volumePages(volumePages)));
     }
     if (sources.isEmpty()) {
       throw new IOException(folder + " is no archive. Name the folder that was archived to.");

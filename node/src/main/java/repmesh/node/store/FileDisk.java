@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -46,7 +47,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final Path dataDir;
   private final FileChannel lock;
   private final Executor coreThread;
-  private final Sizes sizes;
+  private final int volumePages;
   private final JournalFiles files;
   private final WatchedReads reads;
   private final Journal journal;
@@ -62,6 +63,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean callbackQueued = new AtomicBoolean();
   private int waiterCount;
+  private volatile ExpiredPages.Order expiry = ExpiredPages.Order.NONE;
 
   /** One thread commits. Two do chores, so that a long one does not hold up the others. */
   private final ScheduledExecutorService threads =
@@ -72,6 +74,17 @@ public final class FileDisk implements Disk, AutoCloseable {
     FileDisk disk = openWithoutChores(dataDir, coreThread, Sizes.REAL, new Drive());
     disk.startChores();
     return disk;
+  }
+
+  /** The same. A store that is there keeps the size of its volumes. */
+  public static FileDisk open(Path dataDir, Executor coreThread, int volumePages)
+      throws IOException {
+    if (volumePages != Shelf.VOLUME_PAGES && StoreFolder.onlyIn(dataDir, new Drive()) == null) {
+      try (var _ = FolderLock.take(dataDir)) {
+        StoreFolder.in(dataDir, new Drive()).stateVolumePages(volumePages);
+      }
+    }
+    return open(dataDir, coreThread);
   }
 
   /** Locks the folder of a stopped node, and leaves its version as it is. Nothing may be saved. */
@@ -122,13 +135,13 @@ public final class FileDisk implements Disk, AutoCloseable {
       throws IOException {
     this.dataDir = dataDir;
     this.lock = lock;
-    this.sizes = sizes;
+    volumePages = store.volumePages(sizes.volumePages());
     this.coreThread = coreThread;
     files = new JournalFiles(store);
     this.reads = reads;
     var cache = new KernelPageCache(store);
     journal = new Journal(dataDir, files, sizes, reads, cache);
-    volumes = new Volumes(store, sizes.volumePages(), reads, cache);
+    volumes = new Volumes(store, volumePages, reads, cache);
     spool = new FileSpool(store, reads, cache, sizes.recentBytes(), journal::putElsewhere);
     spooled = new SpooledPages(spool, journal, volumes);
     vault = new Vault(journal, spool, spooled, volumes);
@@ -184,6 +197,11 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public void expire(long beforeMillis, Map<Integer, Long> lastPages) {
+    expiry = new ExpiredPages.Order(beforeMillis, lastPages);
+  }
+
+  @Override
   public @Nullable String failure() {
     String failure = journal.failure();
     if (failure == null && reads.isHung()) {
@@ -224,8 +242,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     Path target = folder.toAbsolutePath().normalize();
     ArchiveTarget.check(target, dataDir);
     try {
-      return upkeep.archive(
-          target, Instant.now().minus(age), maxBytes, sizes.volumePages(), firstKept);
+      return upkeep.archive(target, Instant.now().minus(age), maxBytes, volumePages, firstKept);
     } catch (IOException e) {
       throw ArchiveTarget.unwritable(target, e);
     }
@@ -294,6 +311,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     upkeep.scrub(scrubBytes);
     if (journal.failure() == null && journal.readFailure() == null) {
       upkeep.emptyJournal();
+    }
+    if (!mayHidePages()) {
+      upkeep.deleteExpired(() -> expiry);
     }
   }
 

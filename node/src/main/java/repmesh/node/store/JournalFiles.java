@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** The journal's files: one that grows, and closed ones that wait to be emptied. */
@@ -48,6 +49,7 @@ final class JournalFiles implements AutoCloseable {
   private final StoreFolder store;
   private final Path folder;
   private final Queue<RecordFile> closed = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean closesSoon = new AtomicBoolean();
   private long lastNumber;
   private @Nullable RecordFile growing;
   private long end;
@@ -115,9 +117,14 @@ final class JournalFiles implements AutoCloseable {
     }
   }
 
+  /** The next commit is the growing file's last. Safe on any thread. */
+  void closeSoon() {
+    closesSoon.set(true);
+  }
+
   /** Closes the growing file if it has reached that size. */
   void closeAt(long bytes) {
-    if (end >= bytes) {
+    if (closesSoon.getAndSet(false) || end >= bytes) {
       closeGrowing();
     }
   }

@@ -17,6 +17,7 @@ final class LogFolder {
   private static final Logbook LOG = Logbook.of(LogFolder.class);
   private static final String PART = ".part";
   private static final String FULL = ".full";
+  private static final String EXPIRED = ".expired";
   private static final Pattern ARCHIVED =
       Pattern.compile("([1-9][0-9]{0,14})-([1-9][0-9]{0,14})\\.archived");
 
@@ -24,6 +25,12 @@ final class LogFolder {
   final Runs present = new Runs();
   final Runs full = new Runs();
   final Runs archived = new Runs();
+
+  /** No page up to this one counts as missing. */
+  long expiredThrough;
+
+  /** The volume from which this process last erased expired pages, which is no loss. */
+  long lastErased;
 
   /** The volume whose name this process last made durable. */
   long lastNamed;
@@ -47,6 +54,7 @@ final class LogFolder {
       log.present.add(volume, volume);
       log.full.add(volume, volume);
     }
+    log.expiredThrough = StoreFolder.numbered(names, EXPIRED).stream().reduce(0L, Math::max);
     for (String name : names) {
       Matcher run = ARCHIVED.matcher(name);
       if (run.matches() && Long.parseLong(run.group(1)) <= Long.parseLong(run.group(2))) {
@@ -124,7 +132,9 @@ final class LogFolder {
       return;
     }
     if (full.contains(last.volume)) {
-      LOG.warn("{} has lost pages; they count as missing", pathOf(last.volume));
+      if (last.volume != lastErased) {
+        LOG.warn("{} has lost pages; they count as missing", pathOf(last.volume));
+      }
       full.remove(last.volume);
     } else {
       full.add(last.volume, last.volume);
@@ -140,6 +150,15 @@ final class LogFolder {
     Files.write(markerOf(first, volume), new byte[0]);
     drive.syncFolder(path);
     Files.deleteIfExists(markerOf(first, volume - 1));
+  }
+
+  /** Leaves an empty file whose name says so, in place of the earlier ones. */
+  void markExpired(long page, Drive drive) throws IOException {
+    Files.write(path.resolve(page + EXPIRED), new byte[0]);
+    drive.syncFolder(path);
+    for (long earlier : StoreFolder.numbered(StoreFolder.names(path), EXPIRED).headSet(page)) {
+      Files.deleteIfExists(path.resolve(earlier + EXPIRED));
+    }
   }
 
   private Path markerOf(long first, long last) {

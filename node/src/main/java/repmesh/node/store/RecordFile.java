@@ -88,6 +88,12 @@ final class RecordFile implements AutoCloseable {
     return end;
   }
 
+  void erase(long from, long to) throws IOException {
+    for (long at = from; at < to; at += CALL_BYTES) {
+      drive.write(path, channel, ByteBuffer.allocate((int) Math.min(to - at, CALL_BYTES)), at);
+    }
+  }
+
   void sync() throws IOException {
     drive.sync(path, channel);
   }

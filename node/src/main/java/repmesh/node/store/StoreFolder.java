@@ -19,6 +19,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Shelf;
 
 /**
  * The folder that holds the files. Its name gives the format's version and the mark that starts
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 record StoreFolder(Path root, long mark, Drive drive) {
 
   private static final Pattern NAME = Pattern.compile("store-v([0-9]+)-([0-9a-f]{16})");
+  private static final String VOLUME_PAGES = ".volume-pages";
   private static final Pattern NUMBER = Pattern.compile("0|[1-9][0-9]{0,17}");
 
   /** The store in a data folder, made if there is none. */
@@ -88,6 +90,22 @@ record StoreFolder(Path root, long mark, Drive drive) {
     }
     stores.sort(Comparator.comparingLong(store -> store.root.toFile().lastModified()));
     return stores;
+  }
+
+  /** How many page numbers a volume covers, if the store was made with a number of its own. */
+  int volumePages(int usual) throws IOException {
+    return numbered(names(root), VOLUME_PAGES).stream()
+        .findFirst()
+        .map(Long::intValue)
+        .orElse(usual);
+  }
+
+  /** Only before it has any volume of another size. */
+  void stateVolumePages(int pages) throws IOException {
+    if (pages != Shelf.VOLUME_PAGES) {
+      Files.write(root.resolve(pages + VOLUME_PAGES), new byte[0]);
+      drive.syncFolder(root);
+    }
   }
 
   RecordFile open(Path file, OpenOption... options) throws IOException {

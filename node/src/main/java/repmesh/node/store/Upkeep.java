@@ -13,7 +13,9 @@ import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
+import repmesh.core.host.Shelf;
 import repmesh.core.log.PageIndex;
 import repmesh.node.logbook.Logbook;
 import repmesh.node.store.Archive.Moved;
@@ -35,6 +37,7 @@ final class Upkeep {
   private final Vault vault;
   private final SpooledPages spooled;
   private final Volumes volumes;
+  private final ExpiredPages expired;
   private Volume scrubbed;
   private long scrubCreditBytes;
 
@@ -45,6 +48,7 @@ final class Upkeep {
     this.files = files;
     this.vault = vault;
     this.volumes = volumes;
+    expired = new ExpiredPages(files, vault, volumes);
     // Frequent restarts would otherwise scrub the same few volumes for ever.
     scrubbed = volumes.anyVolume(ThreadLocalRandom.current());
   }
@@ -66,6 +70,15 @@ final class Upkeep {
     turn.lock();
     try {
       spooled.shelve();
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  void deleteExpired(Supplier<ExpiredPages.Order> order) throws IOException {
+    turn.lock();
+    try {
+      expired.deleteSome(order);
     } finally {
       turn.unlock();
     }
@@ -107,6 +120,7 @@ final class Upkeep {
     if (Files.isSameFile(target.root(), store.root())) {
       throw new IOException("it is the data folder under another name");
     }
+    target.stateVolumePages(store.volumePages(Shelf.VOLUME_PAGES));
     var archive = new Volumes(target, volumePages);
     var moved = Moved.NOTHING;
     var keptFrom = new TreeMap<Integer, Long>();
@@ -165,7 +179,8 @@ final class Upkeep {
     long bytes = lengthInTurn(volume);
     var copied = Moved.NOTHING;
     if (!isIndex(volume)) {
-      if (!volumes.isWhole(volume)) {
+      if (!volumes.isWhole(volume)
+          || volumes.firstPageOf(volume) <= volumes.expiredThrough(volume.reporter())) {
         return Moved.NOTHING;
       }
       copied = Archive.copy(volume, volumes, archive);

@@ -54,8 +54,7 @@ final class Vault implements Shelf {
   public byte @Nullable [] get(int reporter, long number) {
     long fromNanos = System.nanoTime();
     try {
-      byte[] page = journal.get(RecordLabel.page(reporter, number));
-      page = page != null ? page : spooled.get(reporter, number);
+      byte[] page = getUnshelved(reporter, number);
       return page != null ? page : volumes.get(reporter, number);
     } catch (HungException | IOException _) {
       // The disk now says that it may hide pages.
@@ -63,6 +62,12 @@ final class Vault implements Shelf {
     } finally {
       budget.waited(fromNanos, System.nanoTime());
     }
+  }
+
+  /** The page if it has yet to join its volume, where it replaces any other. */
+  byte @Nullable [] getUnshelved(int reporter, long number) throws IOException {
+    byte[] page = journal.get(RecordLabel.page(reporter, number));
+    return page != null ? page : spooled.get(reporter, number);
   }
 
   @Override

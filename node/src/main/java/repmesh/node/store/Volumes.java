@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.table.Salt;
@@ -133,9 +134,18 @@ final class Volumes {
     return logOf(volume.reporter).archived.contains(volume.number);
   }
 
-  /** The last page of the archived volumes that begin with that page's, or 0. */
+  synchronized long expiredThrough(int reporter) {
+    LogFolder log = logs.get(reporter);
+    return log == null ? 0 : log.expiredThrough;
+  }
+
+  /** The last of the expired pages and archived volumes that begin with that page, or 0. */
   synchronized long archivedThrough(int reporter, long from) {
     LogFolder log = logs.get(reporter);
+    long expired = expiredThrough(reporter);
+    if (from <= expired) {
+      return Math.max(expired, archivedThrough(reporter, expired + 1));
+    }
     long volume = volumeOf(reporter, from).number;
     return log == null || !log.archived.contains(volume)
         ? 0
@@ -193,7 +203,7 @@ final class Volumes {
 
   synchronized long firstMissing(int reporter, long from) {
     LogFolder log = logs.get(reporter);
-    for (long number = from; log != null; ) {
+    for (long number = Math.max(from, expiredThrough(reporter) + 1); log != null; ) {
       long unsettled = log.firstUnsettled(volumeOf(reporter, number).number);
       number = Math.max(number, (unsettled - 1) * volumePages + 1);
       number = placesIn(new Volume(reporter, unsettled)).firstMissing(number);
@@ -283,10 +293,75 @@ final class Volumes {
   void retire(Volume volume) throws IOException {
     LogFolder log = logOf(volume.reporter);
     log.markArchived(volume.number, store.drive());
+    synchronized (this) {
+      log.archived.add(volume.number, volume.number);
+    }
+    delete(volume);
+  }
+
+  /**
+   * Stops counting the pages up to that one as missing, durably. Call it before any of them goes.
+   */
+  void markExpired(int reporter, long page) throws IOException {
+    LogFolder log = logOf(reporter);
+    long through = Math.max(page, expiredThrough(reporter));
+    log.markExpired(through, store.drive());
+    synchronized (this) {
+      log.expiredThrough = through;
+    }
+  }
+
+  /** Gives every record of a volume, those that later ones have replaced too. */
+  void visit(Volume volume, RecordFile.Visitor visitor) throws IOException {
+    try (RecordFile file = store.open(pathOf(volume), READ)) {
+      file.scan(visitor);
+    }
+  }
+
+  /**
+   * Deletes the pages of a volume up to that one. If later ones stay, it overwrites the others with
+   * zeros, so that no page which is kept moves.
+   */
+  void eraseThrough(Volume volume, long page) throws IOException {
+    var ends = new TreeMap<Long, Long>();
+    var staying = new AtomicBoolean();
+    visit(
+        volume,
+        (item, offset) -> {
+          var before = ends.lastEntry();
+          boolean touches = before != null && before.getValue() >= offset;
+          if (item.label().number() <= page) {
+            ends.put(touches ? before.getKey() : offset, offset + item.size());
+            return;
+          }
+          staying.set(true);
+          // A record from before the upgrade is read as a byte longer than it is.
+          if (touches) {
+            ends.put(before.getKey(), offset);
+          }
+        });
+    if (!staying.get()) {
+      delete(volume);
+    } else if (!ends.isEmpty()) {
+      synchronized (this) {
+        logOf(volume.reporter).lastErased = volume.number;
+      }
+      try (RecordFile file = store.open(pathOf(volume), WRITE)) {
+        for (var run : ends.entrySet()) {
+          file.erase(run.getKey(), run.getValue());
+        }
+        file.sync();
+      } finally {
+        scrub(volume);
+      }
+    }
+  }
+
+  void delete(Volume volume) throws IOException {
+    LogFolder log = logOf(volume.reporter);
     Path path;
     synchronized (this) {
       path = pathOf(volume);
-      log.archived.add(volume.number, volume.number);
       log.present.remove(volume.number);
       log.full.remove(volume.number);
       indexed.remove(volume);

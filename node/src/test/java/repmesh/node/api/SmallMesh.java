@@ -27,6 +27,7 @@ import repmesh.core.decision.state.State;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Machine;
+import repmesh.core.host.Shelf;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.policy.PolicyChange;
 import repmesh.core.policy.PolicyKeys;
@@ -87,6 +88,7 @@ final class SmallMesh implements AutoCloseable {
               folder.resolve("roster"),
               null,
               folder.resolve("data-" + i),
+              Shelf.VOLUME_PAGES,
               null,
               peers,
               new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -179,6 +181,7 @@ final class SmallMesh implements AutoCloseable {
             old.rosterFile(),
             null,
             old.dataDir(),
+            old.volumePages(),
             null,
             old.peerListen(),
             api,
@@ -201,6 +204,7 @@ final class SmallMesh implements AutoCloseable {
             like.rosterFile(),
             invitation,
             folder.resolve("data-" + index),
+            like.volumePages(),
             null,
             new InetSocketAddress(Loopback.host(index + 1), 0),
             like.apiListen(),

@@ -34,6 +34,7 @@ final class LogReads {
   private final Finality finality;
   private final Replication replication;
   private final PageSearches searches;
+  private final Expiry expiry;
   private final MarkPolls polls;
   private final Predicate<Page> isGenuine;
   private final List<Read> reads = new ArrayList<>();
@@ -45,6 +46,7 @@ final class LogReads {
       Finality finality,
       Replication replication,
       PageSearches searches,
+      Expiry expiry,
       MarkPolls polls,
       Predicate<Page> isGenuine) {
     this.isGenuine = isGenuine;
@@ -54,6 +56,7 @@ final class LogReads {
     this.finality = finality;
     this.replication = replication;
     this.searches = searches;
+    this.expiry = expiry;
     this.polls = polls;
   }
 
@@ -275,7 +278,9 @@ final class LogReads {
         return;
       }
       stage = Stage.CHOOSING;
-      if (found.pages().isEmpty() && unshown == 0 && found.stuckAt() == anchor.number()) {
+      if (found.afterExpired() != null) {
+        finish(new Reading.Expired(found.afterExpired().firstSeq(), expiry.beforeMillis()));
+      } else if (found.pages().isEmpty() && unshown == 0 && found.stuckAt() == anchor.number()) {
         unshown = anchor.number();
       } else if (found.pages().isEmpty()) {
         fail();

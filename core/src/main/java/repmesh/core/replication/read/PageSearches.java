@@ -83,7 +83,8 @@ final class PageSearches {
    *     fifth
    * @param isExhaustive whether {@linkplain Sources#leaveNoHope nobody is left} to wait for
    * @param archiveEnds where the holders' archives of the span's first page end, up to the last
-   *     page that enough have archived. None if too few have
+   *     page that enough have archived. None if too few have. Expired pages count as archived
+   * @param afterExpired if the span's first page has expired, a later one before which all have
    */
   record Found(
       List<StoredPage> pages,
@@ -91,7 +92,8 @@ final class PageSearches {
       boolean mostAnswered,
       boolean fewAreSilent,
       boolean isExhaustive,
-      List<Long> archiveEnds) {}
+      List<Long> archiveEnds,
+      @Nullable PageHeader afterExpired) {}
 
   private final Peers peers;
   private final Clock clock;
@@ -102,6 +104,7 @@ final class PageSearches {
 
   private final Disk disk;
   private final ArchivedElsewhere elsewhere;
+  private final Expiry expiry;
   private final Map<Long, Search> searches = new TreeMap<>();
 
   /** Their callers run only a few at a time. */
@@ -125,7 +128,9 @@ final class PageSearches {
       RandomGenerator random,
       Waypoints waypoints,
       Disk disk,
-      ArchivedElsewhere elsewhere) {
+      ArchivedElsewhere elsewhere,
+      Expiry expiry) {
+    this.expiry = expiry;
     this.disk = disk;
     this.elsewhere = elsewhere;
 
@@ -208,7 +213,8 @@ final class PageSearches {
                 gapFreeHead(ask.log()),
                 provedPage,
                 lastOldPage,
-                elsewhere.through(ask.log(), ask.span().from()));
+                elsewhere.through(ask.log(), ask.span().from()),
+                expiry.beforeMillis());
       }
       if (peer != peers.self()) {
         peers.charge(peer, proof.bytes() + prover.bytesRead() / 16);
@@ -239,9 +245,11 @@ final class PageSearches {
     private final IntSet answered = new IntOpenHashSet();
     private final Map<Head, IntSet> vouchers = new TreeMap<>(BY_BYTES);
     private final Map<Integer, Long> archived = new TreeMap<>();
+    private final Map<Integer, Long> expiredMillis = new TreeMap<>();
     private final long beganMillis = clock.uptimeMillis();
     private Head anchor;
     private Head anchorOfPass;
+    private @Nullable PageHeader lowestShown;
     private int passes;
     private int hedges;
     private long askedMillis;
@@ -312,6 +320,11 @@ final class PageSearches {
       } else {
         boolean leads = asked.equals(anchor);
         goDown(peer, asked, proof);
+        // The other searches ask few, and a late outcome wants whatever is left.
+        if ((query.reach == Reach.ALL || query.reach == Reach.ALL_FROM_NEAREST) && hasExpired()) {
+          finish(List.of());
+          return;
+        }
         if (goDownLegacy(proof.path()) && leads && !isAbandoned()) {
           peers.refund(peer, proof.bytes());
           unasked.remove(peer);
@@ -334,11 +347,15 @@ final class PageSearches {
       if (lowest != null && lowest.number() > 1 && lowest.number() <= anchor.number()) {
         anchor = new Head(lowest.number() - 1, lowest.previous());
       }
+      if (lowest != null && (lowestShown == null || lowest.number() < lowestShown.number())) {
+        lowestShown = lowest;
+      }
       boolean isSelf = peer == peers.self();
       if (!isSelf && !sources.isSeat(peer)) {
         return;
       }
       archived.put(peer, proof.archivedThrough());
+      expiredMillis.put(peer, proof.expiredMillis());
       for (Head head : isSelf || peer != query.log ? proof.vouched() : List.<Head>of()) {
         IntSet seats = vouchers.computeIfAbsent(head, _ -> new IntOpenHashSet());
         seats.add(peer);
@@ -395,6 +412,10 @@ final class PageSearches {
       }
     }
 
+    private boolean hasExpired() {
+      return lowestShown != null && expiry.coversAllBefore(lowestShown);
+    }
+
     private boolean fewAreSilent(IntList witnesses) {
       var holders = new IntArrayList(witnesses);
       if (query.reach == Reach.ALL) {
@@ -407,7 +428,18 @@ final class PageSearches {
     private void finish(List<StoredPage> found) {
       searches.remove(id);
       if (!found.isEmpty()) {
-        done.accept(new Found(found, 0, false, false, false, List.of()));
+        done.accept(new Found(found, 0, false, false, false, List.of(), null));
+        return;
+      }
+      // A new disk has missed what expired under a shorter retention.
+      expiredMillis.values().stream()
+          .sorted(Comparator.reverseOrder())
+          .skip(Math.max(1, sources.liars()))
+          .findFirst()
+          .ifPresent(expiry::reached);
+      if (lowestShown != null && hasExpired()) {
+        long last = lowestShown.number() - 1;
+        done.accept(new Found(found, last, false, false, false, List.of(last), lowestShown));
         return;
       }
       IntList witnesses = sources.witnesses(query.log);
@@ -441,7 +473,8 @@ final class PageSearches {
               2 * heard > witnesses.size(),
               fewAreSilent(witnesses),
               sources.leaveNoHope(query.log, answered),
-              ends));
+              ends,
+              null));
     }
   }
 }

@@ -20,19 +20,21 @@ import repmesh.core.wire.MessageType;
  * @param pages in order, with no gap. The end of the path links to the last, or that is the anchor
  * @param vouched without pages, the way to them from an earlier final head, on the holder's word
  * @param archivedThrough the last page of those from the span's first that it has archived, or 0
+ * @param expiredMillis without pages, the time before which all has expired, on its word
  */
 record Proof(
     long id,
     List<PageHeader> path,
     List<StoredPage> pages,
     List<Head> vouched,
-    long archivedThrough)
+    long archivedThrough,
+    long expiredMillis)
     implements Message {
   static final int MAX_PATH = 160;
   static final int MAX_PAGES = 128;
 
   Proof(long id, List<PageHeader> path, List<StoredPage> pages) {
-    this(id, path, pages, List.of(), 0);
+    this(id, path, pages, List.of(), 0, 0);
   }
 
   /**
@@ -76,7 +78,8 @@ record Proof(
         in.list(MAX_PATH, PageHeader::read),
         in.list(MAX_PAGES, StoredPage::readHeld),
         in.list(MAX_PATH, Head::read),
-        in.number());
+        in.number(),
+        in.remaining() > 0 ? in.number() : 0);
   }
 
   @Override
@@ -91,5 +94,6 @@ record Proof(
     out.list(pages, StoredPage::write);
     out.list(vouched, Head::write);
     out.number(archivedThrough);
+    out.number(expiredMillis);
   }
 }

@@ -64,7 +64,8 @@ final class Prover {
       Head earlierFinalHead,
       long provedPage,
       long lastOldPage,
-      long archivedElsewhere) {
+      long archivedElsewhere,
+      long expiredMillis) {
     Span span = ask.span();
     Head legacy = lastOldPage > 0 ? legacyWaypoint() : null;
     List<PageHeader> way = descend(earlierFinalHead, span);
@@ -84,7 +85,7 @@ final class Prover {
         span.unit() == Span.Unit.PAGES
             ? Math.max(archivedElsewhere, pages.archivedThrough(ask.log(), span.from()))
             : 0;
-    return new Proof(ask.id(), partial.path(), List.of(), vouched, archived);
+    return new Proof(ask.id(), partial.path(), List.of(), vouched, archived, expiredMillis);
   }
 
   long bytesRead() {

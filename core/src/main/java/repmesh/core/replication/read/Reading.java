@@ -21,6 +21,9 @@ public sealed interface Reading {
     }
   }
 
+  /** The entries before {@code nextSeq} are older than that time, and no longer kept. */
+  record Expired(long nextSeq, long beforeMillis) implements Reading {}
+
   /** Entries that the key has signed, and how many nodes say that they have marked them. */
   record Branch(Entries entries, int marks) {}
 }

@@ -90,6 +90,7 @@ final class Repair {
   private final IntToLongFunction missedEnd;
 
   private final ArchivedElsewhere elsewhere;
+  private final Expiry expiry;
   private final RepairedCopies.Parts parts;
   private final Map<Start, Duty> duties = new TreeMap<>(ORDER);
 
@@ -120,6 +121,7 @@ final class Repair {
       IntToLongFunction extent,
       IntToLongFunction missedEnd,
       ArchivedElsewhere elsewhere,
+      Expiry expiry,
       Diagnostics diagnostics) {
     this.self = self;
     this.disk = machine.disk();
@@ -132,6 +134,7 @@ final class Repair {
     this.extent = extent;
     this.missedEnd = missedEnd;
     this.elsewhere = elsewhere;
+    this.expiry = expiry;
     parts =
         new RepairedCopies.Parts(
             disk,
@@ -188,6 +191,26 @@ final class Repair {
     takeDoubts();
     duties.values().forEach(Duty::checkHealth);
     return logsWhere(it -> it.health == Health.LACKING);
+  }
+
+  /**
+   * For each log, the last page that may expire. The final head's stays, since it shows the end and
+   * every proof begins with it. So does what is not yet proved: a thief can backdate a rival.
+   */
+  Map<Integer, Long> lastToExpire() {
+    var last = new TreeMap<Integer, Long>();
+    for (Reporter author : membership.directory().reporters()) {
+      last.put(author.number(), finality.finalHead(author.number()).number() - 1);
+    }
+    takeDoubts();
+    for (Duty duty : duties.values()) {
+      long through =
+          Math.min(proved.getOrDefault(duty.start, duty.start.page - 1), duty.doubtedFrom - 1);
+      if (through < duty.last) {
+        last.computeIfPresent(duty.log, (_, page) -> Math.min(page, through));
+      }
+    }
+    return last;
   }
 
   boolean isShort(int log) {
@@ -486,8 +509,18 @@ final class Repair {
         proceed(found.stuckAt() + 1);
         return;
       }
-
-      copies.keep(found.pages(), this::proceed);
+      // Some holder has yet to delete them, or never will.
+      long expired =
+          found.pages().stream()
+              .map(StoredPage::page)
+              .takeWhile(
+                  it -> it.stampMillis() < expiry.beforeMillis() && it.number() < settled.number())
+              .count();
+      if (expired > 0) {
+        passOver(first, List.of(first + expired - 1));
+      } else {
+        copies.keep(found.pages(), this::proceed);
+      }
     }
 
     /** A holder whose archive ends sooner than the others' may have the pages after it. */

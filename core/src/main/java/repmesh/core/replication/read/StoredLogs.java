@@ -48,6 +48,7 @@ public final class StoredLogs {
   private final Replication replication;
   private final BooleanSupplier isFresh;
   private final Sources sources;
+  private final Expiry expiry;
   private final PageSearches searches;
   private final MarkPolls polls;
   private final LogReads reads;
@@ -97,6 +98,7 @@ public final class StoredLogs {
     this.replication = replication;
     this.isFresh = isFresh;
     sources = new Sources(peers, membership, gossip, clock, machine.random());
+    expiry = new Expiry(machine, membership, finality);
     searches =
         new PageSearches(
             peers,
@@ -106,7 +108,8 @@ public final class StoredLogs {
             machine.random(),
             new Waypoints(machine.disk()),
             machine.disk(),
-            replication.archivedElsewhere());
+            replication.archivedElsewhere(),
+            expiry);
     polls =
         new MarkPolls(
             machine,
@@ -117,7 +120,9 @@ public final class StoredLogs {
             replication,
             new ForkSearch(signatures, membership, searches));
     Predicate<Page> isGenuine = page -> page.signed().isGenuine(membership.directory(), signatures);
-    reads = new LogReads(self, machine, pages, finality, replication, searches, polls, isGenuine);
+    reads =
+        new LogReads(
+            self, machine, pages, finality, replication, searches, expiry, polls, isGenuine);
     catchUp = new MarkCatchUp(machine.clock(), signatures, membership, finality, searches, polls);
     missedEnds = new MissedEnds(clock, gossip, finality, polls);
     splitLogs = new SplitLogs(machine.clock(), membership, finality, polls);
@@ -134,12 +139,21 @@ public final class StoredLogs {
             this::knownPages,
             missedEnds::of,
             replication.archivedElsewhere(),
+            expiry,
             diagnostics);
     relearning = new MarkRelearning(membership, finality, replication.lostReceipts(), polls);
     relearning.markFromDisk(pages, searches::gapFreeHead);
     audit =
         new WitnessAudit(
-            self, membership, pages, replication, sources, searches, machine.random(), diagnostics);
+            self,
+            membership,
+            pages,
+            replication,
+            sources,
+            searches,
+            expiry,
+            machine.random(),
+            diagnostics);
     formerRequests =
         new FormerRequestSearch(replication.formerRequests(), membership, reads, searches);
     startedMillis = machine.clock().uptimeMillis();
@@ -160,6 +174,16 @@ public final class StoredLogs {
     } else {
       reads.findEnd(log, (anchor, _) -> done.accept(anchor));
     }
+  }
+
+  /** Entries from before this time are no longer kept. 0 if none has expired. */
+  public long expiredBeforeMillis() {
+    return expiry.beforeMillis();
+  }
+
+  /** Lets expire what the roster no longer keeps at that time, unless it is needed. */
+  public void reviewExpiry(long certifiedMillis, long neededFromMillis) {
+    expiry.review(certifiedMillis, neededFromMillis, repair::lastToExpire);
   }
 
   public RepairStatus repairStatus() {

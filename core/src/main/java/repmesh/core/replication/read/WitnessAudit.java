@@ -36,6 +36,7 @@ final class WitnessAudit {
   private final Replication replication;
   private final Sources sources;
   private final PageSearches searches;
+  private final Expiry expiry;
   private final RandomGenerator random;
   private final Diagnostics diagnostics;
   private final Every checks = new Every(CHECK_MILLIS);
@@ -53,6 +54,7 @@ final class WitnessAudit {
       Replication replication,
       Sources sources,
       PageSearches searches,
+      Expiry expiry,
       RandomGenerator random,
       Diagnostics diagnostics) {
     this.self = self;
@@ -61,6 +63,7 @@ final class WitnessAudit {
     this.replication = replication;
     this.sources = sources;
     this.searches = searches;
+    this.expiry = expiry;
     this.random = random;
     this.diagnostics = diagnostics;
   }
@@ -89,6 +92,7 @@ final class WitnessAudit {
         back /= 2) {
       StoredPage drawn = pages.get(self, settled + 1 - back);
       if (drawn != null
+          && drawn.page().stampMillis() >= expiry.beforeMillis()
           && last.page().stampMillis() - drawn.page().stampMillis() < KeyRetention.MILLIS) {
         return drawn.page();
       }

@@ -81,7 +81,7 @@ class MostWitnessesLieTest {
       if (ask == null || ask.log() != 0) {
         return true;
       }
-      mesh.inject(to, from, new Proof(ask.id(), List.of(), List.of(), List.of(), 3));
+      mesh.inject(to, from, new Proof(ask.id(), List.of(), List.of(), List.of(), 3, 0));
       return false;
     });
     wipe(wiped);

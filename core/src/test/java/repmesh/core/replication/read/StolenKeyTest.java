@@ -94,7 +94,7 @@ class StolenKeyTest {
       AskProof ask = AskProof.read(Reads.body(frame));
       if (to <= Math.max(1, Roster.liarsAmong(seats))) {
         List<StoredPage> pages = ask.anchor().equals(thief.head()) ? List.of(forged) : List.of();
-        mesh.inject(to, from, new Proof(ask.id(), List.of(), pages, List.of(thief.head()), 0));
+        mesh.inject(to, from, new Proof(ask.id(), List.of(), pages, List.of(thief.head()), 0, 0));
       }
       return false;
     });

@@ -70,7 +70,7 @@ class WitnessAuditTest {
             to,
             from,
             new Proof(
-                AskProof.read(Reads.body(frame)).id(), List.of(), List.of(), List.of(), 1_000));
+                AskProof.read(Reads.body(frame)).id(), List.of(), List.of(), List.of(), 1_000, 0));
       }
       return !isAsked;
     });

@@ -1,0 +1,24 @@
+package repmesh.core.log;
+
+import java.util.List;
+import repmesh.core.roster.Roster;
+
+/** How long a roster has logs kept. */
+public final class LogRetention {
+  public static final String SETTING = "log_retention_days";
+  public static final long FOR_GOOD = Long.MAX_VALUE;
+
+  private LogRetention() {}
+
+  /**
+   * {@link #FOR_GOOD} unless it states one number of days above 0, so a bad value deletes nothing.
+   */
+  public static long millis(Roster roster) {
+    List<String> stated = roster.setting(SETTING);
+    long millis =
+        stated.size() == 1 && stated.getFirst().matches("[0-9]{1,5}(\\.[0-9]{1,6})?")
+            ? Math.round(Double.parseDouble(stated.getFirst()) * 86_400_000)
+            : 0;
+    return millis > 0 ? millis : FOR_GOOD;
+  }
+}

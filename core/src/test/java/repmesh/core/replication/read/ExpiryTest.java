@@ -1,0 +1,347 @@
+package repmesh.core.replication.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.replication.read.Reads.entries;
+import static repmesh.core.replication.read.Reads.read;
+import static repmesh.core.replication.read.Reads.readAt;
+import static repmesh.core.replication.read.Reads.synced;
+import static repmesh.core.replication.read.Reads.verdict;
+import static repmesh.core.replication.read.Reads.verdicts;
+import static repmesh.core.replication.read.Reads.wipe;
+import static repmesh.core.replication.read.Reads.write;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.LogRetention;
+import repmesh.core.log.PageStore;
+import repmesh.core.log.StoredPage;
+import repmesh.core.log.entry.Prefix;
+import repmesh.core.replication.Outcome;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.Rules;
+import repmesh.core.roster.SignedRoster;
+import repmesh.core.testing.Attacks;
+import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
+
+/** Log 0 begins with entries 1 to 10, a page each. Among seven seats, most hold it. */
+class ExpiryTest {
+  private static final long MINUTE = 60_000;
+  private static final long DAY = 1_440 * MINUTE;
+
+  /** 86 s, which leaves only what must be kept in any case: about a quarter of an hour. */
+  private static final String BRIEF = "0.001";
+
+  private static final long EXPIRY_MILLIS = 18 * MINUTE;
+
+  private final TestMesh mesh = new TestMesh(7, 1, new Rules(0.21, MINUTE, MINUTE));
+  private final List<TestNode> holders;
+
+  ExpiryTest() {
+    mesh.awaitAll(20_000, node -> node.core().unreadyReason() == null);
+    write(mesh, 0, 1, 10);
+    mesh.run(Reads.FINAL_MILLIS);
+    holders = mesh.nodes().stream().filter(it -> synced(it, 0).size() == 10).toList();
+    assertThat(holders).hasSizeGreaterThan(3);
+  }
+
+  @Test
+  void logsAreKeptForGoodUnlessTheRosterSaysOtherwise() {
+    keepFor("0");
+    restartAll(400 * DAY);
+    mesh.run(EXPIRY_MILLIS);
+
+    assertHold(1, 10);
+    assertThat(mesh.nodes()).allMatch(node -> node.core().expiredBeforeMillis() == 0);
+  }
+
+  @Test
+  void oldEntriesGoAndEveryReadOfThemSaysSo() {
+    keepFor("0.02");
+    mesh.run(10 * MINUTE);
+    write(mesh, 0, 11, 13);
+    mesh.run(18 * MINUTE);
+    assertHold(1, 13);
+
+    mesh.run(4 * MINUTE);
+    assertHold(11, 13);
+    assertExpiredThrough(10);
+    assertThat(read(mesh, 0, 0, 10, 1, true)).isInstanceOf(Reading.Expired.class);
+    assertThat(read(mesh, 3, 0, 11, 100, false)).isEqualTo(entries(11, 13));
+    assertRepaired();
+    assertThat(mesh.nodes()).flatMap(TestNode::warnings).isEmpty();
+  }
+
+  @Test
+  void anIdleLogKeepsItsEndThroughNewDisksAndAPowerCut() {
+    expireAll();
+    for (TestNode node : mesh.nodes()) {
+      wipe(node);
+      assertRepaired();
+    }
+    mesh.nodes().forEach(TestNode::cutPower);
+    restartAll(0);
+
+    assertHold(10, 10);
+    assertExpiredThrough(9);
+    assertThat(read(mesh, 3, 0, 10, 100, false)).isEqualTo(entries(10, 10));
+    List<Outcome> retry = mesh.node(0).post("key-2", verdict(2));
+    mesh.await(5_000, () -> !retry.isEmpty());
+    assertThat(retry).containsExactly(new Outcome.Acknowledged(2, 2, true));
+    write(mesh, 0, 11, 12);
+  }
+
+  @Test
+  void aNewDiskTakesNoExpiredPageFromASeatThatKeepsThem() {
+    var disk = new PageStore(mesh.node(0).data());
+    List<StoredPage> kept = IntStream.rangeClosed(1, 10).mapToObj(n -> disk.get(0, n)).toList();
+    expireAll();
+    TestNode wiped = holders.getLast();
+    wipe(wiped);
+    wiped.data().beforeEachWrite(() -> assertThat(wiped.data().ceiling(0, 1)).isIn(0L, 10L));
+    mesh.filter((from, to, frame) -> {
+      AskProof ask = askOf(frame);
+      boolean isAnswered = ask != null && ask.log() == 0 && to == 0 && ask.span().from() == 1;
+      if (isAnswered) {
+        mesh.inject(to, from, new Proof(ask.id(), List.of(), kept));
+      }
+      return !isAnswered;
+    });
+
+    assertRepaired();
+    assertHold(10, 10);
+  }
+
+  @Test
+  void aSeatThatWasAwayForAWeekWaitsForNothingThatHasExpired() {
+    keepFor("2");
+    TestNode away = holders.getLast();
+    away.kill();
+    write(mesh, 0, 11, 20);
+    List<TestNode> others = mesh.running();
+    others.forEach(TestNode::kill);
+    mesh.run(7 * DAY);
+    others.forEach(TestNode::start);
+    mesh.run(EXPIRY_MILLIS);
+    write(mesh, 0, 21, 22);
+    mesh.run(MINUTE);
+
+    away.start();
+    assertRepaired();
+    assertThat(synced(away, 0)).doesNotContainAnyElementsOf(verdicts(11, 20));
+    mesh.run(MINUTE);
+    assertHold(21, 22);
+    assertExpiredThrough(20);
+  }
+
+  @Test
+  void seatsJoinAndRetireAfterAnExpiry() {
+    expireAll();
+    for (int seat = 7; seat < 11; seat++) {
+      int number = seat;
+      mesh.add(seat, change(it -> it.add(TestMesh.applicant(number), mesh.nowMillis())), null)
+          .start();
+      assertRepaired();
+    }
+    change(it -> it.retire("sensor-0").retire("sensor-2").retire("sensor-3"));
+    List.of(0, 2, 3).forEach(seat -> mesh.node(seat).kill());
+
+    assertRepaired();
+    assertExpiredThrough(9);
+    assertThat(read(mesh, 10, 0, 10, 100, false)).isEqualTo(entries(10, 10));
+  }
+
+  @Test
+  void theVerdictsOfAHeldBlockStayThoughTheHoldIsShortenedSince() {
+    change(it -> it.set(Map.of("block_hold_seconds", List.of("1800"))));
+    Prefix blocked = Attacks.block(mesh, 11);
+    write(mesh, 0, 12, 12);
+    change(it -> it.set(Map.of("block_hold_seconds", List.of("60"))));
+    keepFor(BRIEF);
+
+    mesh.run(29 * MINUTE);
+    assertThat(mesh.node(1).stateOf(blocked)).isEqualTo(State.BLOCK);
+    assertThat(holders).allMatch(node -> node.data().get(0, 11) != null);
+    mesh.run(10 * MINUTE);
+    assertHold(12, 12);
+  }
+
+  @Test
+  void aClockThatIsYearsAheadDeletesNothing() {
+    keepFor("30");
+    holders.get(1).stepClock(900 * DAY);
+    holders.get(2).kill();
+    holders.get(2).stepClock(900 * DAY);
+    holders.get(2).start();
+    mesh.run(EXPIRY_MILLIS);
+    mesh.cut(node -> node == holders.get(2).number());
+    holders.get(2).kill();
+    holders.get(2).start();
+    mesh.run(5 * MINUTE);
+
+    assertHold(1, 10);
+  }
+
+  @Test
+  void aSeatThatMissedALongerRetentionDeletesNothingByTheOldOne() {
+    keepFor("0.02");
+    mesh.run(20 * MINUTE);
+    mesh.cut(node -> node == holders.getLast().number());
+    keepFor("30");
+    mesh.run(15 * MINUTE);
+    mesh.heal();
+    mesh.run(2 * MINUTE);
+
+    assertHold(1, 10);
+  }
+
+  @Test
+  void whatHasExpiredStaysSoUnderALongerRetentionAndOnNewDisks() {
+    expireAll();
+    change(it -> it.set(Map.of(LogRetention.SETTING, List.of())));
+    write(mesh, 0, 11, 12);
+    for (TestNode node : mesh.nodes()) {
+      wipe(node);
+      assertRepaired();
+    }
+    mesh.add(7, change(it -> it.add(TestMesh.applicant(7), mesh.nowMillis())), null).start();
+    assertRepaired();
+    assertThat(readAt(mesh, _ -> true, 0, 1, false)).hasOnlyElementsOfType(Reading.Expired.class);
+    mesh.run(EXPIRY_MILLIS);
+
+    assertThat(holders).allMatch(node -> synced(node, 0).containsAll(verdicts(11, 12)));
+    assertThat(read(mesh, 3, 0, 11, 100, false)).isEqualTo(entries(11, 12));
+  }
+
+  @Test
+  void aLiarCannotPassLostPagesOffAsExpired() {
+    keepFor("30");
+    mesh.run(EXPIRY_MILLIS);
+    mesh.nodes().forEach(node -> node.data().archive(0, 5));
+    mesh.filter((from, to, frame) -> {
+      AskProof ask = askOf(frame);
+      if (ask != null && to == 6) {
+        mesh.inject(
+            to, from, new Proof(ask.id(), List.of(), List.of(), List.of(), 0, mesh.nowMillis()));
+      }
+      return ask == null || to != 6;
+    });
+
+    assertThat(readAt(mesh, node -> node < 6, 0, 100, false))
+        .hasOnlyElementsOfType(Reading.Unavailable.class);
+    mesh.run(MINUTE);
+    assertHold(6, 10);
+  }
+
+  @Test
+  void aThiefsBackdatedPagesExpireNeitherTheEndNorWhatFollowsIt() {
+    long oldMillis = mesh.nowMillis();
+    expireAll();
+    write(mesh, 0, 11, 12);
+    mesh.run(Reads.FINAL_MILLIS);
+    var thief = new Thief(mesh, 0, 0);
+    for (int page = 1; page <= 20; page++) {
+      StoredPage forged = thief.forge(thief.nextLink(), oldMillis);
+      thief.send(forged, _ -> true);
+      // As if the holders had taken those beyond a gap.
+      holders.stream()
+          .filter(_ -> forged.page().number() > 13)
+          .forEach(node -> new PageStore(node.data()).put(forged));
+    }
+    mesh.run(3 * MINUTE);
+
+    assertThat(holders).allMatch(node -> synced(node, 0).containsAll(verdicts(11, 12)));
+    assertThat(read(mesh, 3, 0, 11, 2, false)).isEqualTo(entries(11, 12));
+  }
+
+  @Test
+  void aBackdatedRivalThatIsNotYetProvedHidesNoGap() {
+    long oldMillis = mesh.nowMillis();
+    keepFor("0.02");
+    mesh.run(30 * MINUTE);
+    TestNode away = holders.getLast();
+    away.kill();
+    write(mesh, 0, 11, 13);
+    mesh.run(13 * MINUTE);
+    var thief = new Thief(mesh, 0, 0);
+    List<StoredPage> rivals =
+        IntStream.range(0, 12).mapToObj(_ -> thief.forge(thief.nextLink(), oldMillis)).toList();
+    new PageStore(away.data()).put(rivals.getLast());
+    mesh.filter(
+        (_, to, frame) -> to != away.number() || MessageType.of(frame) != MessageType.PROOF);
+    away.start();
+    mesh.run(2 * MINUTE);
+
+    assertThat(away).matches(Attacks::isFresh);
+    assertThat(away.core().finalHead(0).number()).isEqualTo(13);
+    assertThat(away.data().firstMissing(0, 1)).isEqualTo(11);
+  }
+
+  @Test
+  void aTailThatHasWaitedLongerThanTheRetentionIsStoredAndTheLogGoesOn() {
+    keepFor(BRIEF);
+    mesh.cut(node -> node == 0);
+    for (int seq = 11; seq <= 16; seq++) {
+      mesh.node(0).post("key-" + seq, verdict(seq));
+      mesh.run(3_000);
+    }
+    mesh.run(EXPIRY_MILLIS);
+    mesh.heal();
+    mesh.awaitAll(2 * MINUTE, node -> node.core().finalHead(0).number() == 16);
+    mesh.run(MINUTE);
+
+    write(mesh, 0, 17, 18);
+    assertRepaired();
+    mesh.run(MINUTE);
+    assertHold(17, 18);
+  }
+
+  private void expireAll() {
+    keepFor(BRIEF);
+    mesh.run(EXPIRY_MILLIS);
+    assertHold(10, 10);
+  }
+
+  private void keepFor(String days) {
+    change(it -> it.set(Map.of(LogRetention.SETTING, List.of(days))));
+  }
+
+  private SignedRoster change(UnaryOperator<Roster> edit) {
+    TestNode node = mesh.node(1);
+    SignedRoster next = TestMesh.sign(edit.apply(node.core().roster().roster()));
+    node.core().enrol(next, _ -> {});
+    mesh.run(20_000);
+    return next;
+  }
+
+  private void restartAll(long afterMillis) {
+    mesh.running().forEach(TestNode::kill);
+    mesh.run(afterMillis);
+    mesh.nodes().forEach(TestNode::start);
+    mesh.awaitAll(MINUTE, node -> node.core().unreadyReason() == null);
+  }
+
+  private void assertHold(int first, int last) {
+    assertThat(holders).map(node -> synced(node, 0)).containsOnly(verdicts(first, last));
+  }
+
+  private void assertExpiredThrough(long seq) {
+    assertThat(readAt(mesh, _ -> true, 0, 100, false))
+        .allMatch(it -> it instanceof Reading.Expired expired && expired.nextSeq() == seq + 1);
+  }
+
+  private void assertRepaired() {
+    var allClear = new RepairStatus(true, 0, List.of());
+    mesh.awaitAll(20_000, node -> node.core().status().repair().equals(allClear));
+  }
+
+  private static @Nullable AskProof askOf(byte[] frame) {
+    return MessageType.of(frame) == MessageType.ASK_PROOF ? AskProof.read(Reads.body(frame)) : null;
+  }
+}
