@@ -107,11 +107,11 @@ class ExpiryTest {
     wiped.data().beforeEachWrite(() -> assertThat(wiped.data().ceiling(0, 1)).isIn(0L, 10L));
     mesh.filter((from, to, frame) -> {
       AskProof ask = askOf(frame);
-      boolean isAnswered = ask != null && ask.log() == 0 && to == 0 && ask.span().from() == 1;
-      if (isAnswered) {
-        mesh.inject(to, from, new Proof(ask.id(), List.of(), kept));
+      if (ask == null || ask.log() != 0 || to == wiped.number() || ask.span().from() != 1) {
+        return true;
       }
-      return !isAnswered;
+      mesh.inject(to, from, new Proof(ask.id(), List.of(), kept));
+      return false;
     });
 
     assertRepaired();
