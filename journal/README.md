@@ -27,6 +27,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [A holder writes a page once](written-once.md)
 - [The disk](disk.md)
 - [The disk: archiving by itself, and why there is no erasure code yet](disk-growth.md)
+- [Retention: deleting old entries without anyone's word](retention.md)
 - [Finding a prefix's pages](page-index.md)
 
 ### Gossip and evidence

@@ -6,7 +6,7 @@ sys.dont_write_bytecode = True
 from rig import CONTROL, Node, command, each, need, prefixes, run, say, skip, wait
 
 BLOCKED = "45.77.201.0/24"
-OLD = [f"45.78.{i}.0/24" for i in range(300)]
+OLD = [f"45.{80 + i // 256}.{i % 256}.0/24" for i in range(300)]
 
 
 def on_disk(node, names):
