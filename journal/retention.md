@@ -31,6 +31,7 @@ A step of the time costs each log a sync and half a volume of zeros. At steps of
 
 - The time was first saved in the data folder. A test with a holder that keeps everything showed a wiped node storing expired pages before it had turned fresh. It is now beside the key. A seat that is new, or was long away, can still take some from such a liar in its first seconds. It deletes them at its next step.
 - Erasing by a record's size would have overwritten the start of the next record: one from before disk version 9 is read as a byte longer than it is. That was found by reading.
+- The first run on real processes found expired entries in a new segment of the spool, at the node that had been away. They stay for the spool's 12 minutes. That was left so.
 - A quiet node keeps repaired pages in its journal until that has 16 MiB. Each step now closes the journal's file.
 
 ## What was tested

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Entries expire on six nodes, one of which is away. Then disks are replaced, all are killed, and the retention is lifted.
-With the word `real`, no time is skipped, and it takes 20 minutes."""
+With the word `real`, no time is skipped, and it takes 40 minutes."""
 import datetime, json, sys, time
 sys.dont_write_bytecode = True
 from rig import CONTROL, Node, command, each, need, prefixes, run, say, skip, wait
@@ -87,8 +87,12 @@ def main(m):
     say(why.get("summary"), done.stderr)
 
     m.start([away])
-    wait(150, lambda: not on_disk(away, OLD), 5)
-    expect("files of the seat that was away", on_disk(away, OLD), [])
+
+    def outside_spool():
+        """A start can spool old pages anew, for the 12 minutes that any page stays there."""
+        return [file for file in on_disk(away, OLD) if "/heard/" not in file]
+    wait(150, lambda: not outside_spool(), 5)
+    expect("files of the seat that was away", outside_spool(), [])
     reads("after a return", nodes)
     m.publish(author, ("set", "log_retention_days=forever"))
     for n in (author, idle, nodes[2]):
@@ -99,6 +103,8 @@ def main(m):
     each(nodes, Node.reboot)
     m.start(nodes)
     reads("with new disks, after a crash of all", nodes)
+    minutes(m, nodes, 15)
+    reads("under no retention", nodes)
     expect("files with expired entries at the end", {n: files for n in nodes if (files := on_disk(n, OLD))}, {})
     expect("the next post", idle.logged(["45.79.1.0/24"])["first_seq"], 4)
     expect("warnings of loss", [line for n in nodes for line in n.output().splitlines() if "missing" in line or "cannot tidy" in line], [])

@@ -71,6 +71,7 @@ import repmesh.core.status.SyncStatus;
 import repmesh.core.sync.Ceilings;
 import repmesh.core.sync.Freshness;
 import repmesh.core.table.Salt;
+import repmesh.core.time.Doubt;
 import repmesh.core.time.MeshClock;
 
 /**
@@ -667,9 +668,11 @@ public final class MeshCore {
    * Only a fresh node knows the roster, the blocks and the outcomes. No clock of its own counts.
    */
   private void reviewExpiry() {
+    Doubt doubt = clock.widestDoubt();
     long heldFromMillis = certification.heldFromMillis() - rules.lifeMillis();
     storedLogs.reviewExpiry(
-        certification.newestTurnMillis() - clock.widestDoubt().gainedMillis(),
+        certification.newestTurnMillis()
+            - Math.max(doubt.gainedMillis(), doubt.firstGainedMillis()),
         condition() == Condition.FRESH
             ? Math.min(heldFromMillis, lateOutcomes.judgedFromMillis())
             : 0);
