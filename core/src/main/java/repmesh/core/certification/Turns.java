@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.gossip.Gossip;
@@ -24,8 +25,8 @@ import repmesh.core.wire.MessageType;
 public final class Turns {
   public static final long TURN_MILLIS = 250;
 
-  /** Halfway through each turn comes a spare one, for one seat and only the newest blocks. */
-  public static final long STEP_MILLIS = TURN_MILLIS / 2;
+  /** Within each turn come two spare ones, each for one seat and only the newest blocks. */
+  private static final long STEP_MILLIS = Math.ceilDiv(TURN_MILLIS, 3);
 
   public static final int MOST_SLOTS = 64;
 
@@ -51,7 +52,7 @@ public final class Turns {
   private final ClaimPulls pulls;
   private final Set<Slot> filled = new HashSet<>();
   private long lastTurnMillis = NEVER;
-  private boolean isNext;
+  private long ownMillis = NEVER;
 
   Turns(
       Peers peers,
@@ -80,24 +81,39 @@ public final class Turns {
     peers.on(MessageType.CLAIM, ClaimMessage.SignedClaim::read, this::onClaim);
   }
 
+  /** When the last turn by that time began, whether it is spare or not. */
+  public static long turnAt(long millis) {
+    return millis - millis % TURN_MILLIS % STEP_MILLIS;
+  }
+
   void heard(SeatVotes.Signed vote) {
     if (!vote.vote().endorsed().isEmpty() && clock.isKnown() && !gossip.isBehind()) {
       pulls.heard(vote, clock.nowMillis());
     }
   }
 
-  /** Returns the uptime at which this seat is next the first. The others need no alarm. */
+  /**
+   * Returns the uptime at which this seat is next the first, if that is before the next tick. The
+   * others need no alarm.
+   */
   long poll() {
-    long nowMillis = clock.nowMillis();
-    long turnMillis = nowMillis - nowMillis % STEP_MILLIS;
+    long turnMillis = turnAt(clock.nowMillis());
     if (turnMillis != lastTurnMillis) {
-      lastTurnMillis = turnMillis;
-      isNext = firstIn(turnMillis + STEP_MILLIS) == peers.self();
+      long mainMillis = turnMillis - turnMillis % TURN_MILLIS;
+      if (mainMillis > lastTurnMillis && mainMillis < turnMillis) {
+        takeTurn(mainMillis);
+      }
       takeTurn(turnMillis);
+      lastTurnMillis = turnMillis;
+      ownMillis =
+          LongStream.of(turnAt(turnMillis + STEP_MILLIS), turnAt(turnMillis + 2 * STEP_MILLIS))
+              .filter(millis -> firstIn(millis) == peers.self())
+              .findFirst()
+              .orElse(NEVER);
     }
-    return isNext
-        ? clock.uptimeMillis() + turnMillis + STEP_MILLIS - clock.nowMillis()
-        : Long.MAX_VALUE;
+    return ownMillis == NEVER
+        ? Long.MAX_VALUE
+        : clock.uptimeMillis() + ownMillis - clock.nowMillis();
   }
 
   private void takeTurn(long turnMillis) {
@@ -193,7 +209,7 @@ public final class Turns {
 
   private boolean isOpen(long turnMillis) {
     long ageMillis = clock.nowMillis() - turnMillis;
-    return turnMillis % STEP_MILLIS == 0
+    return turnMillis == turnAt(turnMillis)
         && ageMillis >= -Timing.SPREAD_MILLIS
         && ageMillis <= Timing.PROMISE_MILLIS;
   }

@@ -19,7 +19,7 @@ import repmesh.core.membership.TurnOrder;
 import repmesh.core.roster.Rules;
 import repmesh.core.wire.MessageType;
 
-/** The turns halfway between two turns. */
+/** The turns between two turns. */
 class SpareTurnsTest {
   private final Story story = new Story(11, 1);
 
@@ -76,7 +76,7 @@ class SpareTurnsTest {
   }
 
   private long stepMillis() {
-    return story.mesh.nowMillis() - story.mesh.nowMillis() % Turns.STEP_MILLIS;
+    return Turns.turnAt(story.mesh.nowMillis());
   }
 
   private Collection<Claim> claimsOfManyBlocks() {

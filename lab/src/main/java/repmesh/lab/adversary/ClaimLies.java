@@ -48,10 +48,17 @@ final class ClaimLies {
   }
 
   void tick() {
-    long turnMillis = liar.nowMillis() / Turns.STEP_MILLIS * Turns.STEP_MILLIS;
-    if (turnMillis == lastTurnMillis) {
-      return;
+    long turnMillis = Turns.turnAt(liar.nowMillis());
+    long mainMillis = turnMillis - turnMillis % Turns.TURN_MILLIS;
+    if (mainMillis > lastTurnMillis) {
+      takeTurn(mainMillis);
     }
+    if (turnMillis != lastTurnMillis) {
+      takeTurn(turnMillis);
+    }
+  }
+
+  private void takeTurn(long turnMillis) {
     lastTurnMillis = turnMillis;
     // A spare turn takes no long claim.
     if (turnMillis % Turns.TURN_MILLIS == 0) {

@@ -232,7 +232,7 @@ final class SharedCore implements AutoCloseable {
       replies.remove().run();
     }
     sections = core.sections();
-    long claimMillis = cast.clock.wallMillis() / Turns.STEP_MILLIS * Turns.STEP_MILLIS;
+    long claimMillis = Turns.turnAt(cast.clock.wallMillis());
     if (claimMillis > lastClaimMillis) {
       lastClaimMillis = claimMillis;
       claim(claimMillis);
