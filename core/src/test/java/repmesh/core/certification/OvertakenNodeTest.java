@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Category;
@@ -51,20 +54,25 @@ class OvertakenNodeTest {
     assertThat(slow.core().isPartial()).isFalse();
   }
 
-  /** A node among 3,000 has little to spare too, and the refill gets only that. */
+  /**
+   * A node among 3,000 has little to spare too, and the refill gets only that. One spell in two
+   * goes well.
+   */
   @Test
   @KnownBug("slow-catch-up-at-size")
   void itIsWholeTwentySecondsAfterASpellOnAQuarterOfItsCpu() {
-    slowDown(slow, 0.3);
-    load(15);
-    Ring.require(slow.core().isPartial(), "it has fallen behind");
+    for (int spell = 1; spell <= 6; spell++) {
+      slowDown(slow, 0.3);
+      load(15);
+      Ring.require(slow.core().isPartial(), "it has fallen behind");
 
-    slowDown(slow, 1.2);
-    for (int second = 0; second < 20 && slow.core().isPartial(); second++) {
-      load(1);
+      slowDown(slow, 1.2);
+      for (int second = 0; second < 20 && slow.core().isPartial(); second++) {
+        load(1);
+      }
+
+      assertThat(slow.core().isPartial()).as("partial after spell %d", spell).isFalse();
     }
-
-    assertThat(slow.core().isPartial()).as("partial").isFalse();
   }
 
   @Test
@@ -72,14 +80,21 @@ class OvertakenNodeTest {
     withholdRefills();
     fallBehind();
     mesh.loseAll(MessageType.CLAIM);
-    sayOfTarget(Kind.ATTACK, 9);
-    load(10);
-    assertThat(Story.enforces(slow)).as("set-up").isFalse();
+    List<Prefix> targets =
+        IntStream.range(0, 5).mapToObj(i -> Prefix.v4(0x33000000 + i, 32)).toList();
+    for (Prefix target : targets) {
+      say(Kind.ATTACK, target, 9);
+      load(1);
+    }
+    load(9);
+    Predicate<Prefix> isEnforced =
+        it -> Set.of(State.LOCAL, State.BLOCK).contains(slow.stateOf(it));
+    assertThat(targets).as("set-up").anyMatch(isEnforced.negate());
 
     mesh.filter((_, _, _) -> true);
     slowDown(slow, 5);
 
-    mesh.await(20_000, () -> Story.enforces(slow));
+    mesh.await(20_000, () -> targets.stream().allMatch(isEnforced));
   }
 
   @Test
@@ -140,9 +155,13 @@ class OvertakenNodeTest {
   }
 
   private void sayOfTarget(Kind kind, int seats) {
+    say(kind, Story.TARGET, seats);
+  }
+
+  private void say(Kind kind, Prefix prefix, int seats) {
     mesh.nodes()
         .subList(0, seats)
-        .forEach(node -> node.post(null, new Entry(kind, Story.TARGET, Category.SCAN, 100)));
+        .forEach(node -> node.post(null, new Entry(kind, prefix, Category.SCAN, 100)));
   }
 
   private double checksPerSecond() {
