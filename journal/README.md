@@ -125,6 +125,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Many nodes on few cores](small-nodes.md)
 - [Cold code on crowded cores](crowded-cores.md)
 - [The fixed cost of a node: the API, the compilers and the beat](fixed-cost.md)
+- [What a page costs: packets, tags, flat queues, and profiles in the class cache](cost-of-a-page.md)
 - [Running the third core on many machines](full-size.md)
 - [What a node costs after the relay, the spool and sorted runs](cost-after-the-relay.md)
 - [Collecting and judging a run on many hosts](collecting-a-large-run.md)
