@@ -18,6 +18,7 @@ import repmesh.core.explain.Explanation;
 import repmesh.core.explain.Inquiries;
 import repmesh.core.explain.Question;
 import repmesh.core.gossip.Gossip;
+import repmesh.core.guest.GuestPlaces;
 import repmesh.core.handover.Handover;
 import repmesh.core.host.Diagnostics;
 import repmesh.core.host.Every;
@@ -121,6 +122,7 @@ public final class MeshCore {
   private final Gossip gossip;
   private final PagePace pace;
   private final Router router;
+  private final GuestPlaces guestPlaces;
   private final Finality finality;
   private final Replication replication;
   private final StoredLogs storedLogs;
@@ -195,6 +197,7 @@ public final class MeshCore {
 
     pace = new PagePace(gossip::ownLagMillis);
     router = new Router(machine, peers, membership, clock, gossip, diagnostics);
+    guestPlaces = new GuestPlaces(machine, peers, membership, router);
     finality =
         new Finality(machine, peers, signatures, membership, clock, pages, gossip, diagnostics);
 
@@ -641,6 +644,7 @@ public final class MeshCore {
     gossip.takingHistory(pool.isTakingHistory());
     gossip.tick();
     router.tick();
+    guestPlaces.tick(clock.uptimeMillis());
     if (clock.isKnown()) {
       ceilings.tick();
     }

@@ -19,7 +19,7 @@ import repmesh.core.wire.Message;
  * peers at a time, since a large roster on each of hundreds of links would crowd out all else.
  */
 public final class DigestFlood<D extends Message> {
-  static final int ASKS_PER_TICK = 4;
+  private static final int ASKS_PER_TICK = 4;
 
   /** A digest to one peer, in case a frame was lost. */
   private static final long REMINDER_MILLIS = 1_000;

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +73,6 @@ public final class Membership {
   private final long startUptimeMillis;
   private final boolean hasNewDisk;
   private final MembershipExchange exchange;
-  private final GuestPlaces places;
   private final BitSet forkers = new BitSet();
   private final List<Spreading> spreading = new ArrayList<>();
 
@@ -126,7 +126,6 @@ public final class Membership {
     relist(saved.roster());
     saved.records().filter(saved::accuses).forEach(record -> forkers.set(record.number()));
     exchange = new MembershipExchange(peers, saved, terms, seals, machine.random());
-    places = new GuestPlaces(peers, saved, terms, machine, this::settle);
     saved.passedOver().forEach(it -> diagnostics.warn(dropped(it, saved.roster().roster())));
     unsealedUptimeMillis = clock.uptimeMillis() - Timing.PROMISE_MILLIS;
     told = view();
@@ -242,6 +241,10 @@ public final class Membership {
             Stream.ofNullable(proof == null ? null : proof.closing()),
             Stream.ofNullable(next == null ? null : next.closing()))
         .toList();
+  }
+
+  public Set<Integer> unsettledPlaces() {
+    return saved.unsettledPlaces();
   }
 
   /** Whether the seats may still differ on who has that guest's place. */
@@ -423,7 +426,6 @@ public final class Membership {
     }
     noteTerm();
     exchange.tick(clock.uptimeMillis());
-    places.tick(clock.uptimeMillis());
     confirmInvitations();
     if (saved.save(disk)) {
       disk.syncSoon(() -> {});
@@ -560,7 +562,6 @@ public final class Membership {
       return;
     }
     saved.add(records);
-    places.invited();
     saved.saveBesideKey(besideKey, signatures.signer().key());
     for (MemberRecord record : records) {
       if (saved.accuses(record)) {
@@ -575,7 +576,8 @@ public final class Membership {
     tell();
   }
 
-  private void settle(List<Invitation> invitations) {
+  /** Invitations that have been checked take their places for good. */
+  public void settle(List<Invitation> invitations) {
     Directory before = directory();
     saved.settle(invitations);
     saved.saveBesideKey(besideKey, signatures.signer().key());

@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
-import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.wire.Message;
@@ -114,43 +113,6 @@ sealed interface MembershipMessage extends Message {
       out.list(records, MemberRecord::write);
       out.optional(seal, Seal::write);
       out.optional(closing, SignedClosing::write);
-    }
-  }
-
-  /** Which keys have these places for guests? */
-  record AskPlaces(List<Integer> places) implements MembershipMessage {
-    static final int MOST = 512;
-
-    static AskPlaces read(ByteReader in) {
-      return new AskPlaces(in.list(MOST, Reporter::readNumber));
-    }
-
-    @Override
-    public MessageType type() {
-      return MessageType.ASK_PLACES;
-    }
-
-    @Override
-    public void write(ByteWriter out) {
-      out.list(places, (place, to) -> to.number(place));
-    }
-  }
-
-  record Places(List<Invitation> settled, List<Invitation> unsettled) implements MembershipMessage {
-    static Places read(ByteReader in) {
-      return new Places(
-          in.list(AskPlaces.MOST, Invitation::read), in.list(AskPlaces.MOST, Invitation::read));
-    }
-
-    @Override
-    public MessageType type() {
-      return MessageType.PLACES;
-    }
-
-    @Override
-    public void write(ByteWriter out) {
-      out.list(settled, Invitation::write);
-      out.list(unsettled, Invitation::write);
     }
   }
 }

@@ -313,14 +313,14 @@ public final class Router {
 
   private static boolean isQuestion(byte[] frame) {
     return switch (MessageType.of(frame)) {
-      case STORE, ASK_RECEIPT, ASK_FINAL, ASK_MARK, ASK_END, ASK_FINDS -> true;
+      case STORE, ASK_RECEIPT, ASK_FINAL, ASK_MARK, ASK_END, ASK_FINDS, ASK_PLACES -> true;
       case null, default -> false;
     };
   }
 
   private static boolean isAnswer(byte[] frame) {
     return switch (MessageType.of(frame)) {
-      case RECEIPT, MARK, LOG_END, FINDS -> true;
+      case RECEIPT, MARK, LOG_END, FINDS, PLACES -> true;
       case null, default -> false;
     };
   }

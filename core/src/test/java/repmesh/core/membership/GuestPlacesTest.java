@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.guest.PlaceMessage;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
@@ -102,7 +103,7 @@ class GuestPlacesTest {
     mesh.await(5_000, () -> node.core().directory().find(GUEST) != null);
 
     for (int i = 0; i < 100; i++) {
-      mesh.inject(0, 1, new MembershipMessage.Places(List.of(twin, twin), List.of(twin)));
+      mesh.inject(0, 1, new PlaceMessage.Places(List.of(twin, twin), List.of(twin)));
       mesh.run(200);
       assertThat(node.core().directory().get(GUEST).key()).isEqualTo(OWNER);
     }

@@ -19,6 +19,8 @@ import repmesh.core.gossip.Item;
 import repmesh.core.log.Page;
 import repmesh.core.replication.read.Reading;
 import repmesh.core.roster.Cells;
+import repmesh.core.roster.Reporter;
+import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.wire.MessageType;
 
@@ -61,6 +63,29 @@ class RelayedReceiptsTest {
     assertThat(answer).containsExactly(new Reading.Entries(1, List.of(verdict(1))));
     assertThat(reached)
         .allMatch(seat -> cellOf(seat) == cellOf(0) || isWitness(seat, 0) || isWitness(0, seat));
+  }
+
+  @Test
+  void aGuestsPlaceIsSettledWithoutALinkToEverySeat() {
+    var reached = new TreeSet<Integer>();
+    var polled = List.of(MessageType.ASK_PLACES, MessageType.PLACES, MessageType.FORWARD);
+    mesh.filter((from, to, frame) -> {
+      if ((from == 0 || to == 0) && polled.contains(MessageType.of(frame))) {
+        reached.add(from + to);
+      }
+      return true;
+    });
+
+    mesh.node(7).core().invite(FakeSigner.numbered(Reporter.FIRST_GUEST).key(), "shop", _ -> {});
+    mesh.run(8_000);
+    assertThat(reached)
+        .isNotEmpty()
+        .allMatch(seat -> cellOf(seat) == cellOf(0) || isWitness(seat, 0) || isWitness(0, seat));
+
+    var asked = new TreeSet<Integer>();
+    mesh.filter((from, _, frame) -> !is(MessageType.ASK_PLACES, frame) || asked.add(from));
+    mesh.run(10_000);
+    assertThat(asked).as("nodes that still ask").isEmpty();
   }
 
   @Test

@@ -1,24 +1,30 @@
-package repmesh.core.membership;
+package repmesh.core.guest;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import repmesh.core.guest.PlaceMessage.AskPlaces;
+import repmesh.core.guest.PlaceMessage.Places;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Timing;
-import repmesh.core.membership.MembershipMessage.AskPlaces;
-import repmesh.core.membership.MembershipMessage.Places;
+import repmesh.core.membership.Membership;
+import repmesh.core.membership.Quorums;
+import repmesh.core.roster.Cells;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Verifier;
+import repmesh.core.route.Router;
 import repmesh.core.wire.MessageType;
 
 /**
@@ -27,7 +33,7 @@ import repmesh.core.wire.MessageType;
  * <p>A node goes by the invitation that it saw first, until W seats hold one, or over f have
  * settled on one. Any two W share an honest seat, so all settle on the same.
  */
-final class GuestPlaces {
+public final class GuestPlaces {
   /** The answers of one round about one place. */
   private static final class Votes {
     final BitSet voters = new BitSet();
@@ -35,69 +41,76 @@ final class GuestPlaces {
     final Map<Key, Integer> settled = new TreeMap<>();
   }
 
+  /** Every node asks every seat, so all are asked as often as this one asks. */
+  private static final int ASKS_PER_TICK = 4;
+
   private final Peers peers;
-  private final SavedMembership saved;
-  private final Terms terms;
+  private final Membership membership;
+  private final Router router;
   private final Verifier verifier;
   private final RandomGenerator random;
-  private final Consumer<List<Invitation>> settle;
 
   private final Map<Integer, Votes> open = new TreeMap<>();
 
-  /** Linked seats are last, and are asked first. */
-  private final List<Integer> unasked = new ArrayList<>();
+  /** Cell by cell, so that a tick's questions share a packet. The last are asked first. */
+  private final IntList unasked = new IntArrayList();
 
+  private Set<Integer> unsettledAtRound = Set.of();
+  private int rounds;
   private long askedUptimeMillis;
   private long pauseMillis;
 
-  GuestPlaces(
-      Peers peers,
-      SavedMembership saved,
-      Terms terms,
-      Machine machine,
-      Consumer<List<Invitation>> settle) {
+  public GuestPlaces(Machine machine, Peers peers, Membership membership, Router router) {
     this.peers = peers;
-    this.saved = saved;
-    this.terms = terms;
+    this.membership = membership;
+    this.router = router;
     this.verifier = machine.verifier();
     this.random = machine.random();
-    this.settle = settle;
     peers.on(MessageType.ASK_PLACES, AskPlaces::read, this::answer);
     peers.on(MessageType.PLACES, Places::read, this::count);
   }
 
-  /** A new place does not wait as long as one that its sponsor has split evenly. */
-  void invited() {
-    pauseMillis = Math.min(pauseMillis, Timing.SPREAD_MILLIS);
-  }
-
-  void tick(long uptimeMillis) {
-    if (saved.unsettledPlaces().isEmpty() || terms.proof() == null) {
+  public void tick(long uptimeMillis) {
+    if (membership.unsettledPlaces().isEmpty() || membership.term() == 0) {
       return;
     }
-    if (open.isEmpty() || (unasked.isEmpty() && uptimeMillis - askedUptimeMillis >= pauseMillis)) {
+    if (open.isEmpty() || (unasked.isEmpty() && hasPaused(uptimeMillis - askedUptimeMillis))) {
       beginRound();
     }
-    for (int i = 0; i < DigestFlood.ASKS_PER_TICK && !unasked.isEmpty(); i++) {
-      peers.send(unasked.removeLast(), new AskPlaces(List.copyOf(open.keySet())));
+    if (!unasked.isEmpty()) {
+      IntList next = unasked.subList(Math.max(0, unasked.size() - ASKS_PER_TICK), unasked.size());
+      router.ask(new IntArrayList(next), new AskPlaces(List.copyOf(open.keySet())), rounds);
+      next.clear();
       askedUptimeMillis = uptimeMillis;
     }
   }
 
+  /** A new place does not wait as long as one that its sponsor has split evenly. */
+  private boolean hasPaused(long millis) {
+    if (!unsettledAtRound.containsAll(membership.unsettledPlaces())) {
+      pauseMillis = Math.min(pauseMillis, Timing.SPREAD_MILLIS);
+    }
+    return millis >= pauseMillis;
+  }
+
   private void beginRound() {
-    Roster roster = terms.inForce();
+    Roster roster = membership.inForce();
+    rounds++;
     pauseMillis =
         open.isEmpty()
             ? Timing.SPREAD_MILLIS
             : Math.min(2 * pauseMillis, 1_000L * roster.seatCount());
-    var places = new ArrayList<>(saved.unsettledPlaces());
+    unsettledAtRound = Set.copyOf(membership.unsettledPlaces());
+    var places = new ArrayList<>(membership.unsettledPlaces());
     Collections.shuffle(places, random);
     open.clear();
     places.stream().limit(AskPlaces.MOST).forEach(place -> open.put(place, new Votes()));
+    Cells cells = membership.directory().cells();
+    int firstCell = random.nextInt(cells.count());
     unasked.clear();
-    roster.seats().forEach(seat -> unasked.add(seat.number()));
-    Collections.shuffle(unasked, random);
-    unasked.sort(Comparator.comparing(peers::isUp));
+    roster.seats().stream()
+        .sorted(Comparator.comparingInt(seat -> (cells.cellOf(seat) + firstCell) % cells.count()))
+        .forEach(seat -> unasked.add(seat.number()));
   }
 
   private void answer(int peer, AskPlaces ask) {
@@ -107,19 +120,19 @@ final class GuestPlaces {
     var settled = new ArrayList<Invitation>();
     var unsettled = new ArrayList<Invitation>();
     for (int place : ask.places()) {
-      Invitation held = saved.directory().invitation(place);
+      Invitation held = membership.directory().invitation(place);
       if (held != null) {
-        (saved.unsettledPlaces().contains(place) ? unsettled : settled).add(held);
+        (membership.isUnsettled(place) ? unsettled : settled).add(held);
       }
     }
     var answer = new Places(settled, unsettled);
     peers.charge(peer, answer.toFrame().length);
-    peers.send(peer, answer);
+    router.answer(peer, answer);
   }
 
   private void count(int peer, Places theirs) {
     if (open.isEmpty()
-        || terms.inForce().seats().stream().noneMatch(seat -> seat.number() == peer)) {
+        || membership.inForce().seats().stream().noneMatch(seat -> seat.number() == peer)) {
       return;
     }
     var decided = new ArrayList<Invitation>();
@@ -130,7 +143,7 @@ final class GuestPlaces {
       peers.penalize(peer);
     }
     if (!decided.isEmpty()) {
-      settle.accept(decided);
+      membership.settle(decided);
     }
   }
 
@@ -143,11 +156,11 @@ final class GuestPlaces {
     votes.voters.set(peer);
     int holding = votes.holding.merge(invitation.key(), 1, Integer::sum);
     int settled = votes.settled.merge(invitation.key(), isSettled ? 1 : 0, Integer::sum);
-    Roster roster = terms.inForce();
+    Roster roster = membership.inForce();
     if (holding < Quorums.wide(roster) && settled <= roster.liarsAtMost()) {
       return false;
     }
-    invitation.check(saved.roster().roster(), verifier);
+    invitation.check(membership.newest().roster(), verifier);
     open.remove(invitation.number());
     return true;
   }
