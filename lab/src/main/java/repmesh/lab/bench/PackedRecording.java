@@ -24,13 +24,14 @@ import repmesh.lab.bench.recording.Recording.Fate;
 import repmesh.lab.bench.recording.Recording.Opinion;
 import repmesh.lab.bench.recording.Recording.Setback;
 import repmesh.lab.bench.recording.Recording.View;
+import repmesh.lab.bench.recording.TimeSpent;
 import repmesh.lab.traffic.ScatteredPrefixes;
 
 /**
  * A recording in a few bytes for each block, with nothing lost. Hundreds of hosts each see every
  * block, and all that they record has to be brought to one place.
  *
- * @param rest the recording without its steps, listed prefixes, setbacks and weights
+ * @param rest the recording without its steps, listed prefixes, setbacks, weights and milestones
  * @param strangers the prefixes that no generated trace of the seed can name
  */
 record PackedRecording(Recording rest, List<String> strangers, Map<String, byte[]> columns) {
@@ -91,8 +92,9 @@ record PackedRecording(Recording rest, List<String> strangers, Map<String, byte[
     }
     putSetbacks(columns, whole.setbacks());
     List<Opinion> opinions = putOpinions(columns, whole.opinions());
+    TimeSpent time = PackedMilestones.put(columns, whole.course().time());
     return new PackedRecording(
-        whole.with(views, lists, List.of(), opinions),
+        whole.with(views, lists, List.of(), opinions, time),
         rows.stream().filter(row -> row.number() == STRANGER).map(Row::prefix).toList(),
         columns.compressed());
   }
@@ -124,7 +126,12 @@ record PackedRecording(Recording rest, List<String> strangers, Map<String, byte[
           new BlocksWhenFresh(
               list.fromMillis(), list.untilMillis(), new Listed(rows, in.in("listed"))));
     }
-    return rest.with(views, lists, takeSetbacks(in), takeOpinions(in));
+    return rest.with(
+        views,
+        lists,
+        takeSetbacks(in),
+        takeOpinions(in),
+        PackedMilestones.take(in, rest.course().time()));
   }
 
   /** In the order in which they were blocked, so that neighbours have like times and numbers. */

@@ -142,8 +142,7 @@ public final class RigBench {
     }
     problems.addAll(rig.problems());
     Trace logged =
-        DerivedTrace.inParallel(
-            withKills(rig.logged()), event -> check.ifPresent(c -> c.count(event)));
+        DerivedTrace.tapped(withKills(rig.logged()), event -> check.ifPresent(c -> c.count(event)));
     Timed seen = timed.join();
     return () -> {
       Report report =

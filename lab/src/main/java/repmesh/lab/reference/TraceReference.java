@@ -1,59 +1,48 @@
 package repmesh.lab.reference;
 
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
-import repmesh.lab.reference.Additions.Addition;
 import repmesh.lab.traffic.Event;
 
 /**
  * Rules on every prefix of a trace. Events are added in order of the time they count from: each
- * first as possible, and then, if it was acknowledged, as certain.
+ * first as possible, and then, if it was acknowledged, as certain. Several inlets can be filled at
+ * once.
  */
 public final class TraceReference {
+  /** The prefixes are ruled on a shard at a time, so only a few have tallies at any moment. */
   private static final int SHARDS = 251;
-
-  /** In so large a batch most prefixes come again while their rulings are in the cache. */
-  private static final int MOST_WAITING = 1 << 25;
 
   private final Bar certain;
   private final Bar possible;
   private final long holdMillis;
+  private final List<Inlet> inlets = new ArrayList<>();
 
-  private final List<Shard> shards = Stream.generate(Shard::new).limit(SHARDS).toList();
-  private int waiting;
+  /** Takes the events of some sensors, from one thread. */
+  public static final class Inlet {
+    private final List<Additions> shards = Stream.generate(Additions::new).limit(SHARDS).toList();
 
-  /** The shards work on one batch while the next is added. */
-  private CompletableFuture<?> working = CompletableFuture.completedFuture(null);
-
-  /** Some of the prefixes. Rulings do not depend on each other, so shards can work at once. */
-  private final class Shard {
-    final Map<Prefix, Ruling> rulings = new Object2ObjectLinkedOpenHashMap<>();
-    Additions filling = new Additions();
-    Additions draining = new Additions();
-
-    CompletableFuture<Void> startWork() {
-      Additions batch = filling;
-      filling = draining;
-      draining = batch;
-      return CompletableFuture.runAsync(() -> batch.drain(this::work));
+    /** An event that a node may have logged, at some time from when it was due to the given one. */
+    public void addPossible(Event event, long latestStampMillis) {
+      add(event, false, latestStampMillis);
     }
 
-    private void work(Addition addition) {
-      Event event = addition.event();
-      Ruling ruling = rulings.get(event.entry().prefix());
-      if (ruling == null) {
-        ruling = new Ruling(TraceReference.this, event.label());
-        rulings.put(event.entry().prefix(), ruling);
-      }
-      if (addition.isCertain()) {
-        ruling.addCertain(event, addition.millis());
-      } else {
-        ruling.addPossible(event, addition.millis());
+    /** An event that was acknowledged, and that every node is to count from the given time. */
+    public void addCertain(Event event, long fromMillis) {
+      add(event, true, fromMillis);
+    }
+
+    /** A benign confirmation counts as a clear, but a confirmed attack is not an accusation. */
+    private void add(Event event, boolean isCertain, long millis) {
+      if (event.entry().kind() != Kind.CONFIRM_ATTACK) {
+        int shard = Math.floorMod(event.entry().prefix().hashCode(), SHARDS);
+        shards.get(shard).add(event, isCertain, millis);
       }
     }
   }
@@ -68,24 +57,19 @@ public final class TraceReference {
     this.holdMillis = holdMillis;
   }
 
-  /** An event that a node may have logged, at some time from when it was due to the given one. */
-  public void addPossible(Event event, long latestStampMillis) {
-    add(event, false, latestStampMillis);
-  }
-
-  /** An event that was acknowledged, and that every node is to count from the given time. */
-  public void addCertain(Event event, long fromMillis) {
-    add(event, true, fromMillis);
+  public Inlet newInlet() {
+    inlets.add(new Inlet());
+    return inlets.getLast();
   }
 
   /** On all that has been added so far. */
   public Map<Prefix, Ruling> rulings() {
-    startWork();
-    working.join();
+    List<Map<Prefix, Ruling>> shards =
+        IntStream.range(0, SHARDS).parallel().mapToObj(this::ruleOn).toList();
     var all =
         new Object2ObjectLinkedOpenHashMap<Prefix, Ruling>(
-            shards.stream().mapToInt(shard -> shard.rulings.size()).sum());
-    shards.forEach(shard -> all.putAll(shard.rulings));
+            shards.stream().mapToInt(Map::size).sum());
+    shards.forEach(all::putAll);
     return all;
   }
 
@@ -101,26 +85,25 @@ public final class TraceReference {
     return holdMillis;
   }
 
-  /** A benign confirmation counts as a clear, but a confirmed attack is not an accusation. */
-  private static boolean counts(Event event) {
-    return event.entry().kind() != Kind.CONFIRM_ATTACK;
-  }
-
-  private void add(Event event, boolean isCertain, long millis) {
-    if (counts(event)) {
-      int shard = Math.floorMod(event.entry().prefix().hashCode(), SHARDS);
-      shards.get(shard).filling.add(event, isCertain, millis);
-      if (++waiting == MOST_WAITING) {
-        startWork();
-      }
-    }
-  }
-
-  private void startWork() {
-    working.join();
-    working =
-        CompletableFuture.allOf(
-            shards.stream().map(Shard::startWork).toArray(CompletableFuture[]::new));
-    waiting = 0;
+  private Map<Prefix, Ruling> ruleOn(int shard) {
+    var byPrefix = new Object2ObjectLinkedOpenHashMap<Prefix, PrefixReference>();
+    Additions.replay(
+        inlets.stream().map(inlet -> inlet.shards.get(shard)).toList(),
+        addition -> {
+          Event event = addition.event();
+          PrefixReference reference = byPrefix.get(event.entry().prefix());
+          if (reference == null) {
+            reference = new PrefixReference(this, event.label());
+            byPrefix.put(event.entry().prefix(), reference);
+          }
+          if (addition.isCertain()) {
+            reference.addCertain(event, addition.millis());
+          } else {
+            reference.addPossible(event, addition.millis());
+          }
+        });
+    var rulings = new Object2ObjectLinkedOpenHashMap<Prefix, Ruling>(byPrefix.size());
+    byPrefix.forEach((prefix, reference) -> rulings.put(prefix, reference.ruling()));
+    return rulings;
   }
 }

@@ -14,7 +14,6 @@ import java.util.stream.StreamSupport;
 import repmesh.core.log.entry.Kind;
 import repmesh.lab.traffic.Event;
 import repmesh.lab.traffic.Fault;
-import repmesh.lab.traffic.Interleaving;
 import repmesh.lab.traffic.Label;
 import repmesh.lab.traffic.Sensor;
 import repmesh.lab.traffic.Trace;
@@ -64,12 +63,10 @@ public final class DerivedTrace implements Trace {
         });
   }
 
-  /** Generated on several cores, on which {@code tap} sees each event whenever it is played. */
-  public static Trace inParallel(Trace base, Consumer<Event> tap) {
-    Trace tapped =
-        new DerivedTrace(
-            base, base.faults(), chosen -> stream(base.events(chosen)).peek(tap).iterator());
-    return new DerivedTrace(base, base.faults(), chosen -> new Interleaving(tapped, chosen));
+  /** {@code tap} sees each event whenever it is played, which may be on several threads. */
+  public static Trace tapped(Trace base, Consumer<Event> tap) {
+    return new DerivedTrace(
+        base, base.faults(), chosen -> stream(base.events(chosen)).peek(tap).iterator());
   }
 
   /** Leaves out events, given for each sensor by their places among its own. */

@@ -26,6 +26,7 @@ import repmesh.lab.bench.recording.Recording.Opinion;
 import repmesh.lab.bench.recording.Recording.Outage;
 import repmesh.lab.bench.recording.Recording.Setback;
 import repmesh.lab.bench.recording.Recording.View;
+import repmesh.lab.bench.recording.TimeSpent;
 import repmesh.lab.traffic.BenchScenario;
 import repmesh.lab.traffic.ScatteredPrefixes;
 import repmesh.lab.traffic.Workload;
@@ -69,7 +70,7 @@ class PartTest {
             new Latencies(),
             new Latencies(),
             List.of(),
-            Course.UNKNOWN,
+            new Course(outages, List.of(), List.of(), timeSpent()),
             0.5,
             1,
             2,
@@ -109,6 +110,13 @@ class PartTest {
     assertThat(view.apart().get(1).get("near"))
         .containsExactly(BlockTimeline.step(71_000, Showing.ALL));
     assertThat(view.apart().get(2)).containsOnlyKeys("near", "across");
+  }
+
+  private static TimeSpent timeSpent() {
+    var node = new TimeSpent.OfNode(3, Map.of("user", 0.25));
+    int[][] steps = {{9, -1}, {-1, 7}, {20, 7}, {30, 8}, {31, 40}, {31, 45}};
+    var block = new TimeSpent.Passed(STRANGER, 100, steps, new int[][] {{5, 1, 2, -1}});
+    return new TimeSpent("a", Map.of(), Map.of(), List.of(node, node), List.of(block, block), 1);
   }
 
   private void show(String prefix, boolean blocked, long... millisByNode) {

@@ -28,8 +28,8 @@ class AdditionsTest {
   @Test
   void whatIsAddedComesOutTheSameAndInOrderBatchAfterBatch() {
     var additions = new Additions();
+    var plain = new ArrayList<Addition>();
     for (int batch = 0; batch < 3; batch++) {
-      var plain = new ArrayList<Addition>();
       Event event = event();
       for (int i = 0; i < 20_000; i++) {
         event = random.nextBoolean() ? event : event();
@@ -39,7 +39,7 @@ class AdditionsTest {
       }
 
       var drained = new ArrayList<Addition>();
-      additions.drain(drained::add);
+      Additions.replay(List.of(additions), drained::add);
 
       assertThat(drained).isEqualTo(plain);
     }

@@ -27,6 +27,7 @@ class TraceReferenceTest {
   private final TraceReference reference =
       new TraceReference(
           new Bar(SEATS, 0.21, LIFE, (_, _) -> 1), new Bar(SEATS, 0.20, LIFE, (_, _) -> 1), HOLD);
+  private final TraceReference.Inlet inlet = reference.newInlet();
 
   @Test
   void aBlockIsAllowedAtExactlyTwentyAndOwedAtExactlyTwentyOne() {
@@ -37,6 +38,21 @@ class TraceReferenceTest {
     say(5, 4, Kind.ATTACK, 1);
 
     assertThat(phases()).containsExactly(phase(0, FORBIDDEN), phase(3, ALLOWED), phase(5, OWED));
+  }
+
+  @Test
+  void theEventsOfAllInletsCountInOrderOfTime() {
+    TraceReference.Inlet other = reference.newInlet();
+    say(1, 0, Kind.ATTACK, 100);
+    say(9, 1, Kind.ATTACK, 100);
+    Event postponed = event(2, 2, Kind.ATTACK, 100);
+    other.addPossible(postponed, 9);
+    other.addPossible(event(5, 3, Kind.ATTACK, 10), 5);
+    other.addCertain(event(5, 3, Kind.ATTACK, 10), 5);
+    other.addCertain(postponed, 9);
+
+    assertThat(phases())
+        .containsExactly(phase(0, FORBIDDEN), phase(2, ALLOWED), new Phase(9, OWED, true));
   }
 
   @Test
@@ -52,7 +68,7 @@ class TraceReferenceTest {
   @Test
   void aVerdictThatWasNeverAcknowledgedAllowsABlockButOwesNone() {
     for (int sensor = 0; sensor < 5; sensor++) {
-      reference.addPossible(event(1, sensor, Kind.ATTACK, 100), 1);
+      inlet.addPossible(event(1, sensor, Kind.ATTACK, 100), 1);
     }
 
     assertThat(phases()).containsExactly(phase(0, FORBIDDEN), phase(1, ALLOWED));
@@ -135,8 +151,8 @@ class TraceReferenceTest {
 
   private void say(long atMillis, int sensor, Kind kind, int confidence) {
     Event event = event(atMillis, sensor, kind, confidence);
-    reference.addPossible(event, atMillis);
-    reference.addCertain(event, atMillis);
+    inlet.addPossible(event, atMillis);
+    inlet.addCertain(event, atMillis);
   }
 
   private static Event event(long atMillis, int sensor, Kind kind, int confidence) {

@@ -1,13 +1,10 @@
 package repmesh.lab.rig;
 
-import static java.util.Comparator.comparingLong;
-import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import repmesh.lab.traffic.BenchScenario;
@@ -48,15 +45,12 @@ class DerivedTraceTest {
   }
 
   @Test
-  void generatedInParallelEachSensorHasTheSameEventsAndAllAreInOrderOfTime() {
-    var tapped = new AtomicInteger();
+  void aTapSeesEveryEvent() {
+    var tapped = new ArrayList<Event>();
 
-    List<Event> merged =
-        events(DerivedTrace.inParallel(base, _ -> tapped.incrementAndGet()), _ -> true);
-
-    assertThat(merged).hasSize(tapped.get()).isSortedAccordingTo(comparingLong(Event::atMillis));
-    assertThat(merged.stream().collect(groupingBy(Event::sensor)))
-        .isEqualTo(events(base, _ -> true).stream().collect(groupingBy(Event::sensor)));
+    assertThat(events(DerivedTrace.tapped(base, tapped::add), _ -> true))
+        .isEqualTo(tapped)
+        .isEqualTo(events(base, _ -> true));
   }
 
   private static List<Event> events(Trace trace, IntPredicate chosen) {

@@ -132,6 +132,7 @@ final class TimeShares {
         .distinct()
         .forEach(
             state -> figures.computeIfPresent(state, (_, used) -> used / Math.max(cores, 1e-3)));
+    figures.put("nodes", (double) millisByNode.size());
     figures.put(
         "probe_us", probes.stream().sorted().skip(probes.size() / 2).findFirst().orElse(0.0));
     return figures;

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.lab.bench.recording.Latencies;
 import repmesh.lab.bench.recording.Recording.Fate;
@@ -21,6 +22,19 @@ import repmesh.lab.traffic.Trace;
  * when it was due, however late the node took it, unless a fault of the trace was to blame.
  */
 final class Deliveries {
+  /**
+   * What became of the entries.
+   *
+   * @param slowAcks of the timed verdicts that had a setback with no fault to blame
+   * @param unacknowledged entries of honest sensors that were never acknowledged
+   * @param throttled entries of honest sensors that were acknowledged only after a 429
+   */
+  record Delivered(
+      Latencies slowAcks, long acknowledgedTimed, long unacknowledged, long throttled) {}
+
+  /** The sensors are played in so many shares at once. Each plans all the stories again. */
+  private static final int SHARES = 8;
+
   private record Postponed(Event event, long fromMillis) {}
 
   /** Walks one sensor's verdicts, or its confirmations, along their setbacks. */
@@ -42,11 +56,11 @@ final class Deliveries {
     }
   }
 
-  private final Trace trace;
+  private final Iterator<Event> events;
   private final List<Sensor> sensors;
   private final RunTerms terms;
   private final Outages outages;
-  private final TraceReference reference;
+  private final TraceReference.Inlet reference;
   private final boolean countsFromAcks;
 
   /** Only those with setbacks, which are few. */
@@ -59,66 +73,74 @@ final class Deliveries {
   private long unacknowledged;
   private long throttled;
 
-  /**
-   * @param countsFromAcks whether a verdict with a setback counts only from its acknowledgement, as
-   *     the promises have it. Only the judged prefixes are then played
-   */
-  Deliveries(
+  private Deliveries(
       Trace trace,
+      int share,
       RunTerms terms,
       Outages outages,
-      TraceReference reference,
+      TraceReference.Inlet reference,
       boolean countsFromAcks) {
     this.countsFromAcks = countsFromAcks;
-    this.trace = trace;
     this.sensors = trace.sensors();
     this.terms = terms;
     this.outages = outages;
     this.reference = reference;
+    events = trace.events(sensor -> sensor % SHARES == share && sensors.get(sensor).isSeat());
   }
 
-  /** Guests weigh nothing, so they are left out. */
-  void play(List<Setback> setbacks) {
-    for (Setback setback : setbacks) {
-      lanes
-          .computeIfAbsent(laneOf(setback.sensor(), setback.verdicts()), _ -> new Lane())
-          .setbacks
-          .add(setback);
-    }
-    for (Iterator<Event> events = trace.events(s -> sensors.get(s).isSeat()); events.hasNext(); ) {
-      Event event = events.next();
-      releaseUntil(event.atMillis());
-      Lane lane = lanes.get(laneOf(event.sensor(), event.entry().kind().isVerdict()));
-      Setback setback = lane == null ? null : lane.setbackOfNext();
-      if (countsFromAcks && !terms.judged().test(event.entry().prefix())) {
-        continue;
-      }
-      if (setback == null) {
-        acknowledged(event, event.atMillis() + Setback.PROMPT_MILLIS, event.atMillis());
-      } else {
-        setBack(event, setback);
-      }
-    }
+  /**
+   * Guests weigh nothing, so they are left out.
+   *
+   * @param countsFromAcks whether a verdict with a setback counts only from its acknowledgement, as
+   *     the promises have it. Only the judged prefixes are then played
+   */
+  static Delivered play(
+      Trace trace,
+      RunTerms terms,
+      Outages outages,
+      List<Setback> setbacks,
+      TraceReference reference,
+      boolean countsFromAcks) {
+    List<Deliveries> shares =
+        IntStream.range(0, SHARES)
+            .mapToObj(share ->
+                new Deliveries(trace, share, terms, outages, reference.newInlet(), countsFromAcks))
+            .toList();
+    setbacks.forEach(setback -> shares.get(setback.sensor() % SHARES).expect(setback));
+    shares.parallelStream().forEach(Deliveries::playAll);
+    var slowAcks = new Latencies();
+    shares.forEach(share -> slowAcks.addAll(share.slowAcks));
+    return new Delivered(
+        slowAcks,
+        shares.stream().mapToLong(share -> share.acknowledgedTimed).sum(),
+        shares.stream().mapToLong(share -> share.unacknowledged).sum(),
+        shares.stream().mapToLong(share -> share.throttled).sum());
+  }
+
+  private void expect(Setback setback) {
+    lanes
+        .computeIfAbsent(laneOf(setback.sensor(), setback.verdicts()), _ -> new Lane())
+        .setbacks
+        .add(setback);
+  }
+
+  private void playAll() {
+    events.forEachRemaining(this::play);
     releaseUntil(Long.MAX_VALUE);
   }
 
-  /** Of the timed verdicts that had a setback with no fault to blame. */
-  Latencies slowAcks() {
-    return slowAcks;
-  }
-
-  long acknowledgedTimed() {
-    return acknowledgedTimed;
-  }
-
-  /** Entries of honest sensors that were never acknowledged. */
-  long unacknowledged() {
-    return unacknowledged;
-  }
-
-  /** Entries of honest sensors that were acknowledged only after a 429. */
-  long throttled() {
-    return throttled;
+  private void play(Event event) {
+    releaseUntil(event.atMillis());
+    Lane lane = lanes.get(laneOf(event.sensor(), event.entry().kind().isVerdict()));
+    Setback setback = lane == null ? null : lane.setbackOfNext();
+    if (countsFromAcks && !terms.judged().test(event.entry().prefix())) {
+      return;
+    }
+    if (setback == null) {
+      acknowledged(event, event.atMillis() + Setback.PROMPT_MILLIS, event.atMillis());
+    } else {
+      setBack(event, setback);
+    }
   }
 
   private void setBack(Event event, Setback setback) {

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import repmesh.core.log.entry.Prefix;
+import repmesh.lab.bench.judge.Deliveries.Delivered;
 import repmesh.lab.bench.judge.Findings.Breach;
 import repmesh.lab.bench.judge.PrefixJudge.Context;
 import repmesh.lab.bench.judge.PrefixJudge.PrefixView;
@@ -41,7 +42,7 @@ public final class Judge {
       Findings all,
       Findings fromAcks,
       SortedMap<String, Findings> byTag,
-      Deliveries deliveries,
+      Delivered deliveries,
       WeightBounds credibility,
       Outages outages,
       List<String> broken) {}
@@ -69,7 +70,7 @@ public final class Judge {
    */
   public Judgement judge(long clockErrorMillis) {
     var credibility = new WeightBounds(trace, terms, gather(Recording::opinions));
-    Deliveries deliveries = play(credibility, clockErrorMillis, false);
+    Delivered deliveries = play(credibility, clockErrorMillis, false);
     Findings fromAcks = judgeFromAcks(credibility, clockErrorMillis);
     return new Judgement(
         all, fromAcks, byTag, deliveries, credibility, outages, broken(deliveries, fromAcks));
@@ -87,10 +88,11 @@ public final class Judge {
     return again.all;
   }
 
-  private Deliveries play(WeightBounds credibility, long clockErrorMillis, boolean countsFromAcks) {
+  private Delivered play(WeightBounds credibility, long clockErrorMillis, boolean countsFromAcks) {
     TraceReference reference = reference(credibility);
-    var deliveries = new Deliveries(trace, terms, outages, reference, countsFromAcks);
-    deliveries.play(gather(Recording::setbacks));
+    Delivered deliveries =
+        Deliveries.play(
+            trace, terms, outages, gather(Recording::setbacks), reference, countsFromAcks);
     long endMillis = recordings.stream().mapToLong(Recording::endMillis).max().orElseThrow();
     List<BlocksWhenFresh> lists = gather(Recording::blocksWhenFresh);
     var fresh = new FreshSpans(gather(recording -> recording.course().notFresh()));
@@ -194,7 +196,7 @@ public final class Judge {
     return steps == null ? BlockTimeline.EMPTY : new BlockTimeline(steps);
   }
 
-  private List<String> broken(Deliveries deliveries, Findings fromAcks) {
+  private List<String> broken(Delivered deliveries, Findings fromAcks) {
     var broken = new ArrayList<>(all.breachesInWords(fromAcks));
     var problems = new Problems();
     gather(Recording::problems).forEach(problems::add);

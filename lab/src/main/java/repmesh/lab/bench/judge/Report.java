@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
+import repmesh.lab.bench.judge.Deliveries.Delivered;
 import repmesh.lab.bench.judge.Findings.Breach;
 import repmesh.lab.bench.judge.Findings.Delay;
 import repmesh.lab.bench.judge.Judge.Judgement;
@@ -146,7 +147,7 @@ public final class Report {
     }
   }
 
-  private void putLoad(RunTerms terms, List<Recording> parts, Deliveries deliveries) {
+  private void putLoad(RunTerms terms, List<Recording> parts, Delivered deliveries) {
     double seconds = (terms.timedUntilMillis() - terms.timedFromMillis()) / 1000.0;
     put(json, "verdicts_per_s", Math.rint(deliveries.acknowledgedTimed() / seconds));
     var acks = new Latencies();

@@ -73,7 +73,6 @@ final class TimeFigures {
       TimeSpent time = part.course().time();
       var host = new Contender(time.host(), time.machine());
       List<Contender> own = time.nodes().stream().map(it -> nodeOf(it, part, terms)).toList();
-      host.figures.put("nodes", (double) part.sensors().size());
       hosts.add(host);
       nodes.addAll(own);
       for (Passed passed : time.blocks()) {

@@ -35,7 +35,11 @@ public record Recording(
   /** The same, with what other honest nodes showed. */
   public Recording withOpinions(List<Opinion> more) {
     return with(
-        views, blocksWhenFresh, setbacks, Stream.concat(opinions.stream(), more.stream()).toList());
+        views,
+        blocksWhenFresh,
+        setbacks,
+        Stream.concat(opinions.stream(), more.stream()).toList(),
+        course.time());
   }
 
   /** The same, but for the parts that grow with the run. */
@@ -43,7 +47,8 @@ public record Recording(
       List<View> views,
       List<BlocksWhenFresh> blocksWhenFresh,
       List<Setback> setbacks,
-      List<Opinion> opinions) {
+      List<Opinion> opinions,
+      TimeSpent time) {
     return new Recording(
         sensors,
         endMillis,
@@ -55,7 +60,7 @@ public record Recording(
         promptAcks,
         lateness,
         usage,
-        course,
+        new Course(course.notFresh(), course.costs(), course.links(), time),
         driverCores,
         entriesAudited,
         sybilsJoined,

@@ -38,6 +38,10 @@ public record TimeSpent(
   public static final int READ = OF_ALL.size();
   public static final int UNSEEN = -1;
 
+  public TimeSpent with(List<Passed> others) {
+    return new TimeSpent(host, machine, threads, nodes, others, gaps);
+  }
+
   /** One node's figures, by name. */
   public record OfNode(int sensor, Map<String, Double> figures) {}
 
