@@ -127,6 +127,8 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [The fixed cost of a node: the API, the compilers and the beat](fixed-cost.md)
 - [What a page costs: packets, tags, flat queues, and profiles in the class cache](cost-of-a-page.md)
 - [Running the third core on many machines](full-size.md)
+- [Large runs of the relayed design](large-runs.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Timing the phases, and judging a large run](timing-the-phases.md)
 - [What a node costs after the relay, the spool and sorted runs](cost-after-the-relay.md)
 - [Collecting and judging a run on many hosts](collecting-a-large-run.md)

@@ -9,3 +9,23 @@
    The first try was void, and cost 27 core-hours: the class cache held machine code for a newer processor, and half the nodes died of an illegal instruction. `node.flags` now keeps code out of it.
 3. **300 nodes on 50 machines.** Run 2 was overloaded. With twice the CPU, does the mesh keep its promises, or were the selfish relays the cause? Where does the time go?
 4. **1,000 nodes on 200 machines,** the most that 2,048 cores hold with some room at today's cost. Where does the time go, and what does a node cost among that many real peers?
+
+## Method
+
+Virtual machines of 8 EPYC cores and 32 GiB, in three regions 20, 30 and 40 ms apart. All traffic goes through a tunnel that runs on those cores. Processors differ between machines, and some hosts withhold over half their CPU.
+A tenth of the seats collude and are `--selfish`, and a guest joins for every five of them. One node on some machines had a profiler. One run each, so nothing here shows a single change's gain.
+
+## The runs
+
+`burst --warmup 100 --seconds 60`, unless a row says otherwise.
+
+| run | commit | nodes, machines | p50; p99, s | to acknowledged, p99 s | cores | promises | core-hours |
+|---|---|---|---|--:|--:|---|--:|
+| 1 | `229d5bd3` | 10, 2 | 0.22; 0.43 | 0.28 | 0.28 | kept | 1 |
+| 2 | `cef52b5f` | 300, 25 | 10.1; 15.5 | 29 | 0.49, all there was | **broken:** 1,880 late blocks, 70 late lifts, 14 false blocks | 27 + 19 |
+| 3 | `c2103707` | 300, 50 | not judged | mean 1.0 | 0.43 | **not judged.** Five of 850 polls of a host found stale nodes, and the nodes that were watched gave no 503 in the timed minute | 36 |
+| 4 | `c2103707` | 1,000, 200 | 46; 67 | 87 | 0.99 | **broken:** 3,678 late blocks, 20 missing, 29 false, 32 late lifts, 36 disagreements, 331,558 entries never acknowledged | 225 |
+
+Counted from the 200, no breach of runs 2 and 4 was at a node that said `fresh`. [Where run 4's time went](where-the-time-goes.md).
+
+Run 3's parts were lost: they were fetched together with every host's files, and exceeded the judge's share of that fetch. The judge's host is now fetched first, and alone. Run 4 was started on run 3's metrics, without its verdict.
