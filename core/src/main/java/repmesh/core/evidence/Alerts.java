@@ -3,11 +3,15 @@ package repmesh.core.evidence;
 import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import java.util.BitSet;
 
 /**
  * Decides when a record is tallied. A tally leaves it a <b>slack</b>: how much support must be
  * added before it can have news. Each verdict takes from that the most that it could add. A watched
  * record also has a timer, and a <b>margin</b> by which weights may fall before then.
+ *
+ * <p>A record is <b>heavy</b> if its confidences would make a quorum at full weight. Only those few
+ * are looked at for one when weights rise.
  *
  * <p>Repeats use up slack and add nothing. So a record is tallied at once only so often. Beyond
  * that it shares one budget with all such records, and waits for at most a second.
@@ -15,23 +19,23 @@ import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 final class Alerts {
   static final long MOST_DEFERRED_MILLIS = 1_000;
 
-  // In a record.
+  // In a record. The margin is the upper half of the flags.
   private static final int FLAGS = SortedVerdicts.END;
-  private static final int MARGIN = FLAGS + 2;
-  private static final int SLACK = MARGIN + 2;
+  private static final int SLACK = FLAGS + 1;
 
   /** The low bits of the time of the timer, if it is {@link #TIMED}. */
-  private static final int TIMER = SLACK + 4;
+  private static final int TIMER = SLACK + 1;
 
   /** A token bucket: the low bits of the period until which its prompt tallies are spent. */
-  private static final int SPENT_UNTIL = TIMER + 4;
+  private static final int SPENT_UNTIL = TIMER + 1;
 
-  private static final int ALERT_AFTER = SPENT_UNTIL + 4;
+  private static final int ALERT_AFTER = SPENT_UNTIL + 1;
 
   private static final int QUEUED = 1;
   private static final int WATCHED = 2;
   private static final int TIMED = 4;
-  private static final long OFF = BlockPool.MAX_48;
+  private static final int HEAVY = 8;
+  private static final long OFF = Long.MAX_VALUE;
 
   /** Slack is in units of so much of a tally, to fit an int. */
   private static final int UNIT = 256;
@@ -46,7 +50,8 @@ final class Alerts {
   private static final long DEFERRED_WORK_PER_MILLI = 10_000;
 
   private static final long DEFERRED_BURST_MILLIS = 250;
-  private static final int WORK_PER_REVIEW = 20;
+  private static final int WORK_PER_REVIEW = 80;
+  private static final int WORK_PER_HEAVY = 4;
   private static final int RECORD_BITS = 30;
 
   private final PrefixTable table;
@@ -60,10 +65,20 @@ final class Alerts {
   private final LongHeapPriorityQueue timers =
       new LongHeapPriorityQueue((one, other) -> Long.signum(one - other));
 
+  /** It may also name records that have been freed. */
+  private final BitSet heavy = new BitSet();
+
+  // The walk over those, and the next: how far tallies may have risen, and since when.
+  private long rise;
+  private long nextRise;
+  private long riseMillis = Long.MAX_VALUE;
+  private long nextRiseMillis = Long.MAX_VALUE;
+  private int nextHeavy;
+
   private Weights weights;
   private long nowMillis = NEVER;
   private long deferredBudget;
-  private long reviews;
+  private long work;
   private int watches;
 
   Alerts(PrefixTable table, SortedVerdicts verdicts, Tally tally, Weights weights) {
@@ -87,7 +102,7 @@ final class Alerts {
 
   /** Only grows. It includes the tallies that others ask for. */
   long work() {
-    return tally.verdictsRead() + reviews * WORK_PER_REVIEW;
+    return tally.verdictsRead() + work;
   }
 
   int watches() {
@@ -96,7 +111,9 @@ final class Alerts {
 
   /** When the longest wait for a tally began, or {@link Long#MAX_VALUE}. */
   long waitingSinceMillis() {
-    return Math.min(prompt.sinceMillis(), deferred.sinceMillis());
+    return Math.min(
+        Math.min(riseMillis, nextRiseMillis),
+        Math.min(prompt.sinceMillis(), deferred.sinceMillis()));
   }
 
   /** Whether no tally or watch needs the record. */
@@ -105,33 +122,46 @@ final class Alerts {
   }
 
   boolean asksForAny(int record) {
-    return records.get48(record, ALERT_AFTER) == NEVER;
+    return records.getLong(record, ALERT_AFTER) == NEVER;
   }
 
-  /** The record is new, or its verdicts have all expired. At most so many count. */
-  void open(int record, int count) {
-    long slack = Math.min(weights.watchBar(), weights.findBar()) - count * Weights.FULL_VOTE;
-    records.put48(record, ALERT_AFTER, NEVER);
+  /** The record is new, or its verdicts have all expired. They have at most that confidence. */
+  void open(int record, long confidence) {
+    long slack = weights.leastBar() - confidence * Weights.FULL;
+    records.putLong(record, ALERT_AFTER, NEVER);
     records.putInt(record, SLACK, units(slack));
   }
 
   void filed(int record, long support) {
-    if (support > 0 && takeSlack(record, units(support)) && mayBeNews(record)) {
+    if (support > 0
+        && (becomesHeavy(record) || (takeSlack(record, units(support)) && mayBeNews(record)))) {
       request(record);
     }
   }
 
+  /** No tally has risen by more than so much. The heavy records are seen to. */
+  void raised(long by) {
+    if (by > 0) {
+      nextRise = Math.min(Weights.ANY_TALLY, nextRise + by);
+      nextRiseMillis = Math.min(nextRiseMillis, nowMillis);
+    }
+  }
+
   void alertAfter(int record, long quorumMillis) {
-    records.put48(record, ALERT_AFTER, Math.clamp(quorumMillis, NEVER, OFF));
+    records.putLong(record, ALERT_AFTER, Math.max(quorumMillis, NEVER));
     request(record);
   }
 
   /** No tally has risen or fallen by more than so much. Reviews the record if that may matter. */
-  void reweighed(int record, long rise, long fall, EvidenceStore.Listener listener) {
-    boolean isDue = rise > 0 && takeSlack(record, units(rise)) && mayBeNews(record);
+  void reweighed(int record, long risen, long fall, EvidenceStore.Listener listener) {
+    boolean isDue =
+        (risen == Weights.ANY_TALLY || (risen > 0 && !has(record, HEAVY)))
+            && takeSlack(record, units(risen))
+            && mayBeNews(record);
     if (fall > 0 && has(record, TIMED)) {
-      long margin = records.getChar(record, MARGIN) - Math.ceilDiv(fall, MARGIN_UNIT);
-      records.putChar(record, MARGIN, (char) Math.max(0, margin));
+      long margin =
+          (records.getInt(record, FLAGS) >>> Character.SIZE) - Math.ceilDiv(fall, MARGIN_UNIT);
+      setMargin(record, margin);
       if (margin < 0) {
         set(record, TIMED, false);
         isDue = true;
@@ -165,7 +195,44 @@ final class Alerts {
       reviewNext(deferred, listener);
       deferredBudget = Math.max(0, deferredBudget - (work() - before));
     }
-    return isTimerDue() || !prompt.isEmpty() || isDeferredDue();
+    walkHeavy(Math.max(untilWork, work() + reserved), listener);
+    return isTimerDue() || !prompt.isEmpty() || isDeferredDue() || rise > 0 || nextRise > 0;
+  }
+
+  private void walkHeavy(long untilWork, EvidenceStore.Listener listener) {
+    if (rise == 0) {
+      rise = nextRise;
+      riseMillis = nextRiseMillis;
+      nextRise = 0;
+      nextRiseMillis = Long.MAX_VALUE;
+    }
+    while (rise > 0 && work() < untilWork) {
+      work += WORK_PER_HEAVY;
+      int record = heavy.nextSetBit(nextHeavy);
+      nextHeavy = record + 1;
+      if (record < 0) {
+        rise = 0;
+        riseMillis = Long.MAX_VALUE;
+      } else if (!records.exists(record) || !has(record, HEAVY)) {
+        heavy.clear(record);
+      } else if (takeSlack(record, units(rise)) && mayBeNews(record)) {
+        review(record, listener);
+      }
+    }
+  }
+
+  private boolean becomesHeavy(int record) {
+    if (has(record, HEAVY) || mostOf(record) < weights.findBar()) {
+      return false;
+    }
+    set(record, HEAVY, true);
+    heavy.set(record);
+    return true;
+  }
+
+  /** No life of its verdicts comes to more, under any weights. */
+  private long mostOf(int record) {
+    return (long) verdicts.confidence(record) * Weights.FULL;
   }
 
   private boolean isDeferredDue() {
@@ -178,7 +245,7 @@ final class Alerts {
   }
 
   private void fire(long timer) {
-    reviews++;
+    work += WORK_PER_HEAVY;
     int record = (int) timer & ((1 << RECORD_BITS) - 1);
     if (records.exists(record)
         && has(record, TIMED)
@@ -189,7 +256,8 @@ final class Alerts {
   }
 
   private boolean mayBeNews(int record) {
-    return verdicts.count(record) > weights.mostWithoutNews();
+    return mostOf(record) >= weights.leastBar()
+        && verdicts.count(record) > weights.mostWithoutNews();
   }
 
   /** Tells whether it is all gone. */
@@ -222,24 +290,26 @@ final class Alerts {
 
   /** The listener may call back, so it is told last. */
   private void review(int record, EvidenceStore.Listener listener) {
-    reviews++;
+    work += WORK_PER_REVIEW;
     Stance stance = table.stance(record);
     boolean wasWatched = has(record, WATCHED);
     long slack = Long.MAX_VALUE;
-    // No life of its verdicts comes to more.
-    long most = verdicts.count(record) * Weights.FULL_VOTE;
+    long most = mostOf(record);
+    // Its slack is set anew here, so no pass over the other records need have seen it.
+    set(record, HEAVY, false);
+    boolean isHeavy = becomesHeavy(record);
     if (stance == Stance.ATTACK && !has(record, TIMED)) {
       set(record, WATCHED, false);
       slack = weights.watchBar() - most;
       if (slack <= 0 && verdicts.count(record) >= Weights.WATCH_SITES) {
-        Tally.Live live = tally.live(record, nowMillis, weights, 3 * weights.watchBar());
+        Tally.Live live = tally.live(record, nowMillis, weights, 2 * weights.watchBar());
         most = live.verdicts() == verdicts.count(record) ? live.sum() : most;
         slack = reviewWatch(record, live);
       }
     }
-    long afterMillis = records.get48(record, ALERT_AFTER);
+    long afterMillis = records.getLong(record, ALERT_AFTER);
     long quorumMillis = NEVER;
-    if (afterMillis != OFF) {
+    if (isHeavy && afterMillis != OFF) {
       long bar = weights.findBar();
       Tally.Quorum quorum =
           most < bar / 2
@@ -249,7 +319,7 @@ final class Alerts {
       if (quorumMillis == NEVER) {
         slack = Math.min(slack, bar - quorum.peak());
       } else {
-        records.put48(record, ALERT_AFTER, OFF);
+        records.putLong(record, ALERT_AFTER, OFF);
       }
     }
     records.putInt(record, SLACK, units(slack));
@@ -272,7 +342,7 @@ final class Alerts {
     long dueMillis =
         Math.min(live.sitesUntilMillis(), tally.lastsUntilMillis(bar + margin, nowMillis));
     set(record, WATCHED | TIMED, true);
-    records.putChar(record, MARGIN, (char) Math.min(Character.MAX_VALUE, margin / MARGIN_UNIT));
+    setMargin(record, margin / MARGIN_UNIT);
     // A time to come that is still in the record is still in the queue.
     if (records.getInt(record, TIMER) != (int) dueMillis || (int) dueMillis == 0) {
       records.putInt(record, TIMER, (int) dueMillis);
@@ -281,13 +351,18 @@ final class Alerts {
     return Long.MAX_VALUE;
   }
 
+  private void setMargin(int record, long margin) {
+    int units = Math.clamp(margin, 0, Character.MAX_VALUE);
+    records.putInt(record, FLAGS, units << Character.SIZE | (char) records.getInt(record, FLAGS));
+  }
+
   private boolean has(int record, int anyOf) {
-    return (records.getByte(record, FLAGS) & anyOf) != 0;
+    return (records.getInt(record, FLAGS) & anyOf) != 0;
   }
 
   private void set(int record, int flags, boolean isOn) {
-    int before = records.getByte(record, FLAGS);
-    records.putByte(record, FLAGS, isOn ? before | flags : before & ~flags);
+    int before = records.getInt(record, FLAGS);
+    records.putInt(record, FLAGS, isOn ? before | flags : before & ~flags);
   }
 
   /** Rounds up: if some amounts reach another, so do their units. */

@@ -52,16 +52,8 @@ public final class EvidenceStore {
   /** In verdicts read: about 2 ms. */
   private static final int WORK_PER_STEP = 100_000;
 
-  private static final int WORK_PER_RECORD = 8;
-
-  /** The {@link Sealer} copies so many ints in the time that it takes to read a verdict. */
-  private static final int COPIED_PER_READ = 32;
-
   /** What each new verdict gives to a round that is under way. */
   private static final int COPIED_PER_FILED = 128;
-
-  /** A round frees memory, and merges every shard. A busy mesh's horizon moves often. */
-  private static final int ROUNDS_PER_LIFE = 20;
 
   /** More than the usual load of the largest mesh brings between two rounds. */
   private static final long MOST_UNSEALED_BYTES = 192 << 20;
@@ -70,36 +62,6 @@ public final class EvidenceStore {
 
   /** A watch's timer, and what the listener keeps of it. */
   private static final int WATCH_BYTES = 64;
-
-  /** What a pass over all records has to do. */
-  private static final class Pass {
-    long rise;
-    long fall;
-    boolean trims;
-    boolean purges;
-
-    /** It begins with a round of seals, which has ended once there have been so many. */
-    long untilRounds;
-
-    /** Fewer verdicts than before can be news, so more keys may need records. */
-    boolean gathers;
-
-    /** Those come first, so that their new records are visited too. */
-    int nextShard;
-
-    long owedSinceMillis = Long.MAX_VALUE;
-
-    /** How many expired verdicts it frees. */
-    long frees;
-
-    boolean isUrgent() {
-      return rise > 0 || fall > 0 || purges || gathers;
-    }
-
-    boolean hasWork() {
-      return isUrgent() || trims;
-    }
-  }
 
   private final long lifeMillis;
   private final Worker worker;
@@ -111,6 +73,7 @@ public final class EvidenceStore {
   private final Tally tally;
   private final Alerts alerts;
   private final VerdictFiler filer;
+  private final Passes passes;
   private final RunLoader loader;
   private final PostingRoom room = new PostingRoom();
   private final Every roomReviews = new Every(Timing.TICK_MILLIS);
@@ -121,15 +84,7 @@ public final class EvidenceStore {
   private SortedVerdicts.@Nullable Reader spareReader;
 
   private long mostBytes = Long.MAX_VALUE;
-  private Pass pass = new Pass();
-  private Pass nextPass = new Pass();
-  private int passedRecord = NONE;
   private long nowMillis = NEVER;
-
-  // When the last pass began that trims, and whether the horizon has moved since.
-  private long sealedMillis = NEVER;
-  private boolean hasExpired;
-
   private long horizonMillis = NEVER;
   private long doubtedUntilMillis = NEVER;
 
@@ -150,6 +105,7 @@ public final class EvidenceStore {
     alerts = new Alerts(table, verdicts, tally, weights);
     sealer = new Sealer(table, verdicts, pages, retention, alerts, lifeMillis, salt);
     filer = new VerdictFiler(table, verdicts, pages, sealer, retention, alerts);
+    passes = new Passes(table, verdicts, retention, alerts, sealer, filer, lifeMillis);
     loader = new RunLoader(pages, sealer, retention, worker);
   }
 
@@ -215,8 +171,7 @@ public final class EvidenceStore {
             confirmations);
     sealer.writeTo(writer);
     if (pages.size() > 0) {
-      nextPass.gathers = true;
-      oweReview(Weights.ANY_TALLY, 0);
+      passes.reweigh(Weights.ANY_TALLY, 0, true);
     }
   }
 
@@ -256,14 +211,14 @@ public final class EvidenceStore {
     }
     if (pages.size() > EvidenceBudget.MOST_PAGES && !sealer.isInRound()) {
       retention.shedUpTo(pages.middleMillis());
-      nextPass.fall = Weights.ANY_TALLY;
+      passes.reweigh(0, Weights.ANY_TALLY, false);
       sealer.beginRound();
     }
     if (sealer.unsealedBytes()
         > Math.min(mostBytes / 16, MOST_UNSEALED_BYTES + sealer.takenBytes() / 16)) {
       sealer.beginRound();
     }
-    var _ = sealer.advance((filed + 64L) * COPIED_PER_FILED);
+    var _ = sealer.advance((filed + 8L) * COPIED_PER_FILED);
   }
 
   /** Alerts and {@link #support} go by these from now on. The tallying is left to {@link #step}. */
@@ -271,8 +226,10 @@ public final class EvidenceStore {
     worker.finish();
     Weights before = alerts.weights();
     alerts.weigh(next);
-    nextPass.gathers |= next.mostWithoutNews() < before.mostWithoutNews();
-    oweReview(next.mostGainedSince(before), before.mostGainedSince(next));
+    passes.reweigh(
+        next.mostGainedSince(before),
+        before.mostGainedSince(next),
+        next.mostWithoutNews() < before.mostWithoutNews());
   }
 
   /**
@@ -370,11 +327,7 @@ public final class EvidenceStore {
     worker.finish();
     horizonMillis = Math.max(horizonMillis, millis);
     if (retention.expire(keptMillis)) {
-      hasExpired = true;
-      if (keptMillis > nowMillis - lifeMillis) {
-        nextPass.trims = true;
-        oweReview(0, Weights.ANY_TALLY);
-      }
+      passes.expired(keptMillis);
     }
   }
 
@@ -384,12 +337,9 @@ public final class EvidenceStore {
    */
   public boolean step(long nowMillis, Listener listener) {
     worker.finish();
-    if (sealedMillis == NEVER || (!hasExpired && sealer.unsealedBytes() == 0)) {
-      sealedMillis = nowMillis;
-    }
-    nextPass.trims |= nowMillis - sealedMillis >= lifeMillis / ROUNDS_PER_LIFE;
     this.nowMillis = nowMillis;
     alerts.advanceTo(nowMillis);
+    passes.advanceTo(nowMillis);
     continuePass(listener);
     purgeWhileOverfull(listener);
     if (roomReviews.isDue(nowMillis)) {
@@ -398,9 +348,7 @@ public final class EvidenceStore {
     if (writer != null) {
       writer.flush(retention.horizonMillis());
     }
-    return alerts.step(alerts.work() + WORK_PER_STEP, listener)
-        || pass.isUrgent()
-        || nextPass.isUrgent();
+    return alerts.step(alerts.work() + WORK_PER_STEP, listener) || passes.hasMore();
   }
 
   /**
@@ -410,8 +358,7 @@ public final class EvidenceStore {
    */
   public long owedSinceMillis() {
     worker.finish();
-    return Math.min(
-        alerts.waitingSinceMillis(), Math.min(pass.owedSinceMillis, nextPass.owedSinceMillis));
+    return Math.min(alerts.waitingSinceMillis(), passes.owedSinceMillis());
   }
 
   /** Whether the mesh has room for such a post of this node's, which is then charged for it. */
@@ -478,47 +425,9 @@ public final class EvidenceStore {
     return alerts.work();
   }
 
-  private void oweReview(long rise, long fall) {
-    if (rise > 0 || fall > 0) {
-      nextPass.rise = Math.min(Weights.ANY_TALLY, nextPass.rise + rise);
-      nextPass.fall = Math.min(Weights.ANY_TALLY, nextPass.fall + fall);
-      nextPass.owedSinceMillis = Math.min(nextPass.owedSinceMillis, nowMillis);
-    }
-  }
-
   private void continuePass(Listener listener) {
     purgeIfDue();
-    if (!pass.hasWork() && nextPass.hasWork()) {
-      pass = nextPass;
-      pass.frees = pass.trims || pass.purges ? retention.expired() : 0;
-      pass.untilRounds =
-          pass.trims || pass.purges ? sealer.rounds() + (sealer.isInRound() ? 2 : 1) : 0;
-      sealedMillis = pass.trims ? nowMillis : sealedMillis;
-      hasExpired &= !pass.trims;
-      nextPass = new Pass();
-    }
-    long untilWork = alerts.work() + WORK_PER_STEP;
-    while (pass.hasWork() && alerts.work() < untilWork) {
-      if (sealer.rounds() < pass.untilRounds) {
-        sealer.beginRound();
-        untilWork -=
-            sealer.advance((untilWork - alerts.work()) * COPIED_PER_READ) / COPIED_PER_READ;
-        continue;
-      }
-      if (pass.gathers && pass.nextShard < PrefixTable.SHARDS) {
-        untilWork -= filer.gather(pass.nextShard++);
-        continue;
-      }
-      passedRecord = table.records().after(passedRecord);
-      untilWork -= WORK_PER_RECORD;
-      if (passedRecord == NONE) {
-        retention.trimmed(pass.frees);
-        pass = new Pass();
-        verdicts.shrink();
-      } else if (table.isInUse(passedRecord)) {
-        visit(passedRecord, listener);
-      }
-    }
+    passes.step(WORK_PER_STEP, listener);
   }
 
   /** Filing can outrun the purge, as in a replay. A long step is better than a full heap. */
@@ -526,15 +435,16 @@ public final class EvidenceStore {
     long beforeBytes = Long.MAX_VALUE;
     while (takenBytes() - mostBytes > mostBytes / 32 && takenBytes() < beforeBytes) {
       // The rest of a purge that is under way may free nothing, and so may one that only seals.
-      beforeBytes = pass.purges || sealer.unsealedBytes() > 0 ? Long.MAX_VALUE : takenBytes();
+      beforeBytes =
+          passes.isPurging() || sealer.unsealedBytes() > 0 ? Long.MAX_VALUE : takenBytes();
       do {
         continuePass(listener);
-      } while (pass.purges || nextPass.purges);
+      } while (passes.isPurging());
     }
   }
 
   private void purgeIfDue() {
-    if (pass.purges || nextPass.purges) {
+    if (passes.isPurging()) {
       return;
     }
     boolean isFull = takenBytes() > mostBytes;
@@ -547,21 +457,7 @@ public final class EvidenceStore {
           mostBytes / budget.mostBytesOfEachSeat());
     }
     if (isFull || retention.isPurgeDue()) {
-      nextPass.purges = true;
-      nextPass.fall = retention.purgeBegins() ? Weights.ANY_TALLY : nextPass.fall;
-    }
-  }
-
-  private void visit(int record, Listener listener) {
-    alerts.reweighed(record, pass.rise, pass.fall, listener);
-    if ((pass.trims || pass.purges)
-        && (!sealer.isRoomy()
-            || verdicts.newestMillis(record) < retention.horizonMillis()
-            || pass.purges)
-        && alerts.isIdle(record)
-        && verdicts.inTail(record) == 0) {
-      verdicts.recount(record);
-      sealer.dropIfNeedless(record);
+      passes.purge(retention.purgeBegins());
     }
   }
 }

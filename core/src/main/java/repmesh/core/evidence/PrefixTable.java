@@ -6,19 +6,18 @@ import repmesh.core.table.Salt;
 
 /**
  * One record of a cache line for each prefix and stance, under a number that never changes. This
- * class owns the key, {@link SortedVerdicts} the next bytes, and {@link Alerts} the last.
+ * class owns the key, {@link SortedVerdicts} the next ints, and {@link Alerts} the last.
  */
 final class PrefixTable {
   /** It stands for the upper half of the address, which the rest of the key gives back. */
   private static final int HASH = 0;
 
-  private static final int LOW = 8;
+  private static final int LOW = 2;
 
-  /** The family and the length. It is 0 in a free record. */
-  private static final int SHAPE = 16;
+  /** It is 0 in a free record. */
+  private static final int TAG = 4;
 
-  private static final int STANCE = 17;
-  static final int END = 18;
+  static final int END = 5;
   static final int RECORD_BYTES = 64;
 
   private static final int SHARD_BITS = 12;
@@ -83,7 +82,7 @@ final class PrefixTable {
   }
 
   int tag(int record) {
-    return records.getChar(record, SHAPE);
+    return records.getInt(record, TAG);
   }
 
   /** For each hash, the first record whose slot fits it, or NONE. */
@@ -113,7 +112,7 @@ final class PrefixTable {
     int record = records.take();
     records.putLong(record, HASH, hash);
     records.putLong(record, LOW, low);
-    records.putChar(record, SHAPE, (char) tag);
+    records.putInt(record, TAG, tag);
     int index = indexOf(hash);
     if (++sizes[index] * 4L > indexes[index].length * 3L) {
       long[] larger = new long[2 * indexes[index].length];
@@ -148,28 +147,26 @@ final class PrefixTable {
   }
 
   boolean isInUse(int record) {
-    return records.getByte(record, SHAPE) != 0;
+    return tag(record) != 0;
   }
 
   Prefix prefix(int record) {
     return Prefix.ofShape(
-        records.getByte(record, SHAPE),
+        tag(record) & 0xff,
         salt.unmix(hashOf(record)) - offsetOf(low(record), tag(record)),
         low(record));
   }
 
   Stance stance(int record) {
-    return records.getByte(record, STANCE) == Stance.ATTACK.ordinal()
-        ? Stance.ATTACK
-        : Stance.CLEAR;
+    return tag(record) >>> Byte.SIZE == Stance.ATTACK.ordinal() ? Stance.ATTACK : Stance.CLEAR;
   }
 
   boolean isOf(int record, long hash, long low, int tag) {
-    byte[] slab = records.slab(record);
+    int[] slab = records.slab(record);
     int at = records.offset(record);
     return BlockPool.getLong(slab, at + HASH) == hash
         && BlockPool.getLong(slab, at + LOW) == low
-        && (char) BlockPool.getInt(slab, at + SHAPE) == tag;
+        && slab[at + TAG] == tag;
   }
 
   private long offsetOf(long low, int tag) {

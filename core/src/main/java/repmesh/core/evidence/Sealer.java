@@ -1,7 +1,9 @@
 package repmesh.core.evidence;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.table.Salt;
 
@@ -16,7 +18,7 @@ final class Sealer {
   private static final int LEAST_TO_COMPACT = 64;
 
   /** A busy prefix has many repeats, so a long tail is sealed by itself. */
-  private static final int LEAST_LONG_TAIL = 8_192;
+  static final int LONG_TAIL = 8_192;
 
   private static final int ROOMY_ONE_IN = 32;
   private static final int MOST_ROOMY_RECORDS = 3_500_000;
@@ -45,8 +47,13 @@ final class Sealer {
   private long[] orders = {};
   private long[] lows = {};
 
-  /** Each verdict that is sealed, and its group. */
-  private long[] taken = {};
+  /** The tail: each entry's record, or later its group, and its verdict. */
+  private int[] taken = {};
+
+  /** Open addressing, from a record to its group and one more. */
+  private int[] groupSlots = {};
+
+  private long[] sortKeys = {};
 
   private @Nullable RunWriter writer;
   private PageTable.Dead dead = PageTable.Dead.NONE;
@@ -115,10 +122,9 @@ final class Sealer {
     return table.records().taken() < roomyRecords;
   }
 
-  /** The shard's tail has got one more verdict. Records may be dropped. */
-  void filed(int shard) {
-    int size = tails.size(shard);
-    if (size >= LEAST_LONG_TAIL && size >= verdicts.shard(shard).runInts() / 8) {
+  /** Records may be dropped. */
+  void sealIfLong(int shard) {
+    if (tails.size(shard) >= verdicts.shard(shard).runInts() / 16) {
       var _ = seal(shard, false);
     }
   }
@@ -213,46 +219,17 @@ final class Sealer {
   /** Moves the verdicts of the pages before that one to {@link #sorted}. */
   private void sortTail(int shard, long untilPage) {
     int size = tails.size(shard);
-    taken = LongArrays.grow(taken, size, 0);
-    groupRecords = IntArrays.grow(groupRecords, size, 0);
-    groupSizes = IntArrays.grow(groupSizes, size, 0);
-    int groups = 0;
-    int count = 0;
-    // An entry that is taken gets its group for a link, and no verdict.
-    for (int i = 0, entry = 0; i < size; i++) {
-      entry = i == 0 ? tails.first(shard) : tails.after(entry);
-      int link = tails.link(entry);
-      int verdict = tails.verdict(entry);
-      if (pages.cameBefore(verdict, untilPage)) {
-        int group = link > 0 ? tails.link(link) : groups++;
-        if (link < 0) {
-          groupRecords[group] = Tails.recordIn(link);
-          groupSizes[group] = 0;
-        }
-        groupSizes[group]++;
-        taken[count++] = Run.join(group, verdict);
-        tails.set(entry, group, 0);
-      } else if (link > 0 && tails.verdict(link) == 0) {
-        tails.set(entry, Tails.linkTo(groupRecords[tails.link(link)]), verdict);
-      }
+    taken = IntArrays.grow(taken, 2 * size, 0);
+    tails.moveTo(shard, taken);
+    int count = size;
+    while (count > 0 && !pages.cameBefore(taken[2 * count - 1], untilPage)) {
+      count--;
     }
-    tails.dropFirst(shard, count);
-    sort(groups, count);
-  }
-
-  private void sort(int groups, int count) {
-    touched += table.records().touch(groupRecords, groups);
-    orders = LongArrays.grow(orders, groups, 0);
-    lows = LongArrays.grow(lows, groups, 0);
-    groupsByKey = IntArrays.grow(groupsByKey, groups, 0);
-    for (int group = 0; group < groups; group++) {
-      int record = groupRecords[group];
-      orders[group] = PrefixTable.orderOf(table.hashOf(record), table.tag(record));
-      lows[group] = table.low(record);
-      groupsByKey[group] = group;
+    for (int i = count; i < size; i++) {
+      var _ = tails.add(shard, taken[2 * i], taken[2 * i + 1]);
     }
-    IntArrays.quickSort(
-        groupsByKey, 0, groups, (a, b) -> Run.compare(orders[a], lows[a], orders[b], lows[b]));
+    int groups = group(count);
+    sortGroups(groups);
     sorted.clear(groups, count);
     for (int key = 0; key < groups; key++) {
       int group = groupsByKey[key];
@@ -263,8 +240,61 @@ final class Sealer {
     }
     int[] packed = sorted.verdicts();
     for (int i = 0; i < count; i++) {
-      packed[groupSizes[(int) (taken[i] >>> Integer.SIZE)]++] = (int) taken[i];
+      packed[groupSizes[taken[2 * i]]++] = taken[2 * i + 1];
     }
+  }
+
+  /** Gives so many of the entries their groups, and returns how many those are. */
+  private int group(int count) {
+    groupRecords = IntArrays.grow(groupRecords, count, 0);
+    groupSizes = IntArrays.grow(groupSizes, count, 0);
+    int mask = HashCommon.nextPowerOfTwo(2 * count + 1) - 1;
+    groupSlots = IntArrays.grow(groupSlots, mask + 1, 0);
+    Arrays.fill(groupSlots, 0, mask + 1, 0);
+    int groups = 0;
+    for (int i = 0; i < count; i++) {
+      int record = taken[2 * i];
+      int slot = HashCommon.mix(record) & mask;
+      while (groupSlots[slot] != 0 && groupRecords[groupSlots[slot] - 1] != record) {
+        slot = (slot + 1) & mask;
+      }
+      if (groupSlots[slot] == 0) {
+        groupRecords[groups] = record;
+        groupSizes[groups] = 0;
+        groupSlots[slot] = ++groups;
+      }
+      taken[2 * i] = groupSlots[slot] - 1;
+      groupSizes[groupSlots[slot] - 1]++;
+    }
+    return groups;
+  }
+
+  /** By the upper half of each key, which is a salted hash, and then by insertion. */
+  private void sortGroups(int groups) {
+    touched += table.records().touch(groupRecords, groups);
+    orders = LongArrays.grow(orders, groups, 0);
+    lows = LongArrays.grow(lows, groups, 0);
+    sortKeys = LongArrays.grow(sortKeys, groups, 0);
+    groupsByKey = IntArrays.grow(groupsByKey, groups, 0);
+    for (int group = 0; group < groups; group++) {
+      int record = groupRecords[group];
+      orders[group] = PrefixTable.orderOf(table.hashOf(record), table.tag(record));
+      lows[group] = table.low(record);
+      sortKeys[group] = Run.join((int) (orders[group] >> Integer.SIZE), group);
+    }
+    Arrays.sort(sortKeys, 0, groups);
+    for (int key = 0; key < groups; key++) {
+      int group = (int) sortKeys[key];
+      int at = key;
+      for (; at > 0 && isBefore(group, groupsByKey[at - 1]); at--) {
+        groupsByKey[at] = groupsByKey[at - 1];
+      }
+      groupsByKey[at] = group;
+    }
+  }
+
+  private boolean isBefore(int group, int other) {
+    return Run.compare(orders[group], lows[group], orders[other], lows[other]) < 0;
   }
 
   private void merge(Shard shard, PageTable.Dead gone) {
@@ -278,7 +308,8 @@ final class Sealer {
           if (isWorthCompacting(merged.size() - start, added)) {
             compactLastKey(start);
           }
-          verdicts.sealed(groupRecords[groupsByKey[key]], added, merged.size() - start);
+          int record = groupRecords[groupsByKey[key]];
+          verdicts.sealed(record, added, merged.verdicts(), start, merged.size() - start);
         });
     replace(shard);
   }

@@ -1,7 +1,6 @@
 package repmesh.core.evidence;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.nio.IntBuffer;
 import java.util.Arrays;
 
 /**
@@ -72,8 +71,13 @@ final class Shard {
   int get(int at) {
     int offset = at & (BLOCK_INTS - 1);
     return at >>> BLOCK_BITS < blocks.length
-        ? pool.getInt(blocks[at >>> BLOCK_BITS], offset * Integer.BYTES)
+        ? pool.getInt(blocks[at >>> BLOCK_BITS], offset)
         : rest[offset];
+  }
+
+  /** The same of so many from there. */
+  void get(int at, int[] into, int count) {
+    copy(at, into, count, false);
   }
 
   void copyTo(Run run) {
@@ -108,11 +112,12 @@ final class Shard {
       int index = (first + done) >>> BLOCK_BITS;
       int offset = (first + done) & (BLOCK_INTS - 1);
       int ints = Math.min(count - done, BLOCK_INTS - offset);
-      IntBuffer block = index < blocks.length ? pool.ints(blocks[index]) : IntBuffer.wrap(rest);
+      int[] slab = index < blocks.length ? pool.slab(blocks[index]) : rest;
+      int at = offset + (index < blocks.length ? pool.offset(blocks[index]) : 0);
       if (isWrite) {
-        block.put(offset, flat, done, ints);
+        System.arraycopy(flat, done, slab, at, ints);
       } else {
-        block.get(offset, flat, done, ints);
+        System.arraycopy(slab, at, flat, done, ints);
       }
       done += ints;
     }

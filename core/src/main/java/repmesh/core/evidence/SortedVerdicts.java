@@ -3,16 +3,24 @@ package repmesh.core.evidence;
 import static repmesh.core.evidence.BlockPool.NONE;
 import static repmesh.core.host.Timing.NEVER;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import repmesh.core.log.entry.Entry;
 
 /** Every verdict, in the {@link Shard} of its key. A key that has any in a tail has a record. */
 final class SortedVerdicts {
   // In a record.
   private static final int NEWEST_MILLIS = PrefixTable.END;
-  private static final int COUNT = NEWEST_MILLIS + 6;
-  private static final int IN_TAIL = COUNT + 4;
-  private static final int LAST_IN_TAIL = IN_TAIL + 4;
-  static final int END = LAST_IN_TAIL + 4;
+  private static final int COUNT = NEWEST_MILLIS + 2;
+  private static final int IN_TAIL = COUNT + 1;
+  private static final int CONFIDENCE = IN_TAIL + 1;
+  static final int END = CONFIDENCE + 1;
+
+  /** More than all seats together can give. */
+  private static final int ANY_CONFIDENCE = 1 << 30;
+
+  /** Longer lists are not added up. */
+  private static final int MOST_SUMMED = 4_096;
 
   private static final int READ_AT_ONCE = 64;
 
@@ -23,6 +31,7 @@ final class SortedVerdicts {
   private final Tails tails = new Tails();
   private final BlockPool blocks = new BlockPool(Shard.BLOCK_BYTES);
   private final Shard[] shards = new Shard[PrefixTable.SHARDS];
+  private int[] summed = {};
 
   SortedVerdicts(PrefixTable table, PageTable pages, Retention retention) {
     this.table = table;
@@ -37,6 +46,8 @@ final class SortedVerdicts {
     private final VerdictBuffer buffer = new VerdictBuffer();
     private final int[] batch = new int[READ_AT_ONCE];
     private Shard shard = shards[0];
+    private int shardIndex;
+    private int record;
     private int leftInTail;
     private int entry;
     private int runFirst;
@@ -55,10 +66,12 @@ final class SortedVerdicts {
     }
 
     /** The same for a key that may have verdicts without a record. */
-    VerdictBuffer open(int record, long hash, long low, int tag) {
-      shard = shardOf(hash);
+    VerdictBuffer open(int next, long hash, long low, int tag) {
+      shardIndex = PrefixTable.shardOf(hash);
+      shard = shards[shardIndex];
+      record = next;
       leftInTail = record == NONE ? 0 : inTail(record);
-      entry = record == NONE ? NONE : records.getInt(record, LAST_IN_TAIL);
+      entry = tails.size(shardIndex);
       int key = shard.find(PrefixTable.orderOf(hash, tag), low);
       runFirst = key < 0 ? 0 : shard.start(key);
       runAt = key < 0 ? 0 : shard.start(key + 1);
@@ -111,19 +124,16 @@ final class SortedVerdicts {
 
     private int takeFromTail() {
       int count = Math.min(leftInTail, READ_AT_ONCE);
-      for (int i = 0; i < count; i++) {
-        batch[i] = tails.verdict(entry);
-        entry = tails.link(entry);
-      }
+      entry = tails.findBefore(shardIndex, entry, record, batch, count);
       leftInTail -= count;
       return count;
     }
 
     private int takeFromRun() {
       int count = Math.min(runAt - runFirst, READ_AT_ONCE);
-      for (int i = 0; i < count; i++) {
-        batch[i] = shard.get(--runAt);
-      }
+      runAt -= count;
+      shard.get(runAt, batch, count);
+      IntArrays.reverse(batch, 0, count);
       return count;
     }
   }
@@ -136,6 +146,7 @@ final class SortedVerdicts {
   void shrink() {
     records.shrink();
     blocks.shrink();
+    tails.shrink();
   }
 
   Shard shard(int index) {
@@ -151,12 +162,17 @@ final class SortedVerdicts {
     return records.getInt(record, COUNT);
   }
 
+  /** No less than the sum of their confidences. It bounds a tally without reading any page. */
+  int confidence(int record) {
+    return records.getInt(record, CONFIDENCE);
+  }
+
   int inTail(int record) {
     return records.getInt(record, IN_TAIL);
   }
 
   long newestMillis(int record) {
-    return records.get48(record, NEWEST_MILLIS);
+    return records.getLong(record, NEWEST_MILLIS);
   }
 
   /** Whether the run has the key. */
@@ -178,7 +194,13 @@ final class SortedVerdicts {
         newestMillis = Math.max(newestMillis, PageTable.stampMillisIn(pages.rowOf(shard.get(at))));
       }
       records.putInt(record, COUNT, end - first);
-      records.put48(record, NEWEST_MILLIS, newestMillis);
+      records.putLong(record, NEWEST_MILLIS, newestMillis);
+      int count = end - first;
+      if (count <= MOST_SUMMED) {
+        summed = IntArrays.grow(summed, count, 0);
+        shard.get(first, summed, count);
+      }
+      records.putInt(record, CONFIDENCE, confidenceOf(summed, 0, count));
     }
   }
 
@@ -187,25 +209,43 @@ final class SortedVerdicts {
     long hash = table.hashOf(record);
     Shard shard = shardOf(hash);
     int key = shard.find(PrefixTable.orderOf(hash, table.tag(record)), table.low(record));
-    sealed(record, 0, key < 0 ? 0 : shard.start(key + 1) - shard.start(key));
+    int count = key < 0 ? 0 : shard.start(key + 1) - shard.start(key);
+    lower(record, count, (long) count * Entry.CERTAIN);
   }
 
-  /** So many of its verdicts have left the tail, and the run now has so many. */
-  void sealed(int record, int moved, int inRun) {
+  /** So many of its verdicts have left the tail, and the run now has those. */
+  void sealed(int record, int moved, int[] run, int start, int count) {
     int left = inTail(record) - moved;
     records.putInt(record, IN_TAIL, left);
-    records.putInt(record, COUNT, left + inRun);
+    lower(record, left + count, (long) left * Entry.CERTAIN + confidenceOf(run, start, count));
   }
 
-  void add(int shard, int record, int verdict, long stampMillis) {
-    byte[] slab = records.slab(record);
+  /** Returns the size of the shard's tail. */
+  int add(int shard, int record, int verdict, long stampMillis) {
+    int[] slab = records.slab(record);
     int at = records.offset(record);
-    int inTail = BlockPool.getInt(slab, at + IN_TAIL);
-    int link = inTail > 0 ? BlockPool.getInt(slab, at + LAST_IN_TAIL) : Tails.linkTo(record);
-    BlockPool.putInt(slab, at + LAST_IN_TAIL, tails.add(shard, link, verdict));
-    BlockPool.putInt(slab, at + COUNT, BlockPool.getInt(slab, at + COUNT) + 1);
-    BlockPool.putInt(slab, at + IN_TAIL, inTail + 1);
-    BlockPool.put48(
-        slab, at + NEWEST_MILLIS, Math.max(stampMillis, BlockPool.get48(slab, at + NEWEST_MILLIS)));
+    slab[at + COUNT]++;
+    slab[at + IN_TAIL]++;
+    slab[at + CONFIDENCE] =
+        Math.min(ANY_CONFIDENCE, slab[at + CONFIDENCE] + VerdictBuffer.confidenceOf(verdict));
+    long newestMillis = BlockPool.getLong(slab, at + NEWEST_MILLIS);
+    BlockPool.putLong(slab, at + NEWEST_MILLIS, Math.max(stampMillis, newestMillis));
+    return tails.add(shard, record, verdict);
+  }
+
+  private void lower(int record, int count, long confidence) {
+    records.putInt(record, COUNT, count);
+    records.putInt(record, CONFIDENCE, (int) Math.min(confidence(record), confidence));
+  }
+
+  private static int confidenceOf(int[] verdicts, int start, int count) {
+    if (count > MOST_SUMMED) {
+      return ANY_CONFIDENCE;
+    }
+    int sum = 0;
+    for (int at = start; at < start + count; at++) {
+      sum += VerdictBuffer.confidenceOf(verdicts[at]);
+    }
+    return sum;
   }
 }

@@ -1,35 +1,29 @@
 package repmesh.core.evidence;
 
-import static repmesh.core.evidence.BlockPool.NONE;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 
 /**
  * Each shard's verdicts that no seal has taken yet, in the order of their arrival. An entry is a
- * packed verdict and a link: to the last entry of its record, or if that has none, to the record.
+ * record and a packed verdict. Filing only stores here, so it never waits for this memory, and a
+ * tally scans: that is far quicker than to follow links.
  */
 final class Tails {
   static final int ENTRY_BYTES = 8;
 
-  /** An entry's number is its block's, and then its slot. Slot 0 names the next block. */
-  private static final int SLOT_BITS = 5;
+  private static final int SLOT_BITS = 6;
+  private static final int SLOTS = 1 << SLOT_BITS;
 
-  private static final int LAST_SLOT = (1 << SLOT_BITS) - 1;
+  private final BlockPool pool = new BlockPool(ENTRY_BYTES * SLOTS);
+  private final int[][] blocks = new int[PrefixTable.SHARDS][];
 
-  private final BlockPool blocks = new BlockPool(ENTRY_BYTES << SLOT_BITS);
-
-  // By shard. They are apart from the runs, so that filing finds them in the cache.
-  private final int[] firsts = new int[PrefixTable.SHARDS];
-  private final int[] lasts = new int[PrefixTable.SHARDS];
-  private final int[] sizes = new int[PrefixTable.SHARDS];
+  /** Each shard's size, and its last block. They are apart, so that filing finds them cached. */
+  private final int[] ends = new int[2 * PrefixTable.SHARDS];
 
   private long total;
 
-  static int linkTo(int record) {
-    return -record;
-  }
-
-  /** For a link that is negative. */
-  static int recordIn(int link) {
-    return -link;
+  Tails() {
+    Arrays.fill(blocks, IntArrays.EMPTY_ARRAY);
   }
 
   long total() {
@@ -37,77 +31,63 @@ final class Tails {
   }
 
   int size(int shard) {
-    return sizes[shard];
+    return ends[2 * shard];
   }
 
-  int first(int shard) {
-    return firsts[shard];
-  }
-
-  /** Only if there is one. */
-  int after(int entry) {
-    return (entry & LAST_SLOT) < LAST_SLOT
-        ? entry + 1
-        : blocks.getInt(entry >>> SLOT_BITS, 0) << SLOT_BITS | 1;
-  }
-
-  int link(int entry) {
-    return (int) get(entry);
-  }
-
-  int verdict(int entry) {
-    return (int) (get(entry) >>> Integer.SIZE);
-  }
-
-  void set(int entry, int link, int verdict) {
-    blocks.putLong(entry >>> SLOT_BITS, (entry & LAST_SLOT) * ENTRY_BYTES, Run.join(verdict, link));
-  }
-
-  /** As {@link BlockPool#touch}, of where the verdicts of those hashes will go. */
-  long touch(long[] hashes, int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      int last = lasts[PrefixTable.shardOf(hashes[i])];
-      sum += last == NONE ? 0 : get((last & LAST_SLOT) == LAST_SLOT ? last : last + 1);
-    }
-    return sum;
-  }
-
-  /** Returns the entry. */
-  int add(int shard, int link, int verdict) {
-    int last = lasts[shard];
-    int entry = last + 1;
-    if (last == NONE || (last & LAST_SLOT) == LAST_SLOT) {
-      int block = blocks.take();
-      entry = block << SLOT_BITS | 1;
-      if (last == NONE) {
-        firsts[shard] = entry;
-      } else {
-        blocks.putInt(last >>> SLOT_BITS, 0, block);
-      }
-    }
-    set(entry, link, verdict);
-    lasts[shard] = entry;
-    sizes[shard]++;
+  /** Returns the tail's size. */
+  int add(int shard, int record, int verdict) {
+    int size = ends[2 * shard]++;
+    int block = size % SLOTS == 0 ? extend(shard, size / SLOTS) : ends[2 * shard + 1];
+    int[] slab = pool.slab(block);
+    int at = pool.offset(block) + 2 * (size & (SLOTS - 1));
+    slab[at] = record;
+    slab[at + 1] = verdict;
     total++;
-    return entry;
+    return size + 1;
   }
 
-  void dropFirst(int shard, int count) {
-    for (int left = count; left > 0; left--) {
-      int entry = firsts[shard];
-      boolean isLast = entry == lasts[shard];
-      firsts[shard] = isLast ? NONE : after(entry);
-      lasts[shard] = isLast ? NONE : lasts[shard];
-      if (isLast || (entry & LAST_SLOT) == LAST_SLOT) {
-        blocks.free(entry >>> SLOT_BITS);
+  /**
+   * Fills so much of the array with the record's verdicts before that entry, the last first. There
+   * must be enough. Returns the entry of the last that it took.
+   */
+  int findBefore(int shard, int entry, int record, int[] verdicts, int count) {
+    for (int index = (entry - 1) >> SLOT_BITS, found = 0; ; index--) {
+      int[] slab = pool.slab(blocks[shard][index]);
+      int first = pool.offset(blocks[shard][index]);
+      for (int slot = Math.min(SLOTS, entry - index * SLOTS) - 1; slot >= 0; slot--) {
+        if (slab[first + 2 * slot] == record) {
+          verdicts[found++] = slab[first + 2 * slot + 1];
+          if (found == count) {
+            return index * SLOTS + slot;
+          }
+        }
       }
     }
-    sizes[shard] -= count;
-    total -= count;
   }
 
-  private long get(int entry) {
-    return blocks.getLong(entry >>> SLOT_BITS, (entry & LAST_SLOT) * ENTRY_BYTES);
+  /** Empties the tail into the array, as each entry's record and verdict in turn. */
+  void moveTo(int shard, int[] entries) {
+    for (int done = 0; done < size(shard); done += SLOTS) {
+      int block = blocks[shard][done / SLOTS];
+      int count = Math.min(SLOTS, size(shard) - done);
+      System.arraycopy(pool.slab(block), pool.offset(block), entries, 2 * done, 2 * count);
+    }
+    // In a loop of its own, so that the misses of the copies overlap.
+    for (int index = 0; index * SLOTS < size(shard); index++) {
+      pool.free(blocks[shard][index]);
+    }
+    total -= size(shard);
+    ends[2 * shard] = 0;
+  }
+
+  void shrink() {
+    pool.shrink();
+  }
+
+  private int extend(int shard, int index) {
+    blocks[shard] = IntArrays.grow(blocks[shard], index + 1);
+    blocks[shard][index] = pool.take();
+    ends[2 * shard + 1] = blocks[shard][index];
+    return blocks[shard][index];
   }
 }

@@ -3,6 +3,7 @@ package repmesh.core.evidence;
 import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /** Adds up the verdicts of one key at a time. A reporter counts once, at its highest confidence. */
@@ -38,6 +39,7 @@ final class Tally {
   private int[] older = {};
   private int[] newer = {};
 
+  private long[] newestBySite = {};
   private int counted;
   private long sum;
   private final long[] gainByAge = new long[AGE_BUCKETS];
@@ -109,7 +111,8 @@ final class Tally {
   /** Stops reading once it has {@code enough}, from as many sites as a watch needs. */
   Live live(int record, long nowMillis, Weights weights, long enough) {
     open(record, weights);
-    long[] newestBySite = new long[weights.siteCount()];
+    newestBySite = LongArrays.grow(newestBySite, weights.siteCount(), 0);
+    Arrays.fill(newestBySite, NEVER);
     int sites = 0;
     while ((sum < enough || sites < Weights.WATCH_SITES)
         && reader.readMore(nowMillis - lifeMillis + 1)) {
@@ -122,8 +125,7 @@ final class Tally {
       }
       countNew(weights);
     }
-    return new Live(
-        sum, sites, nthHighest(newestBySite, Weights.WATCH_SITES) + lifeMillis, counted);
+    return new Live(sum, sites, thirdHighest(newestBySite) + lifeMillis, counted);
   }
 
   /** After {@link #live}: a time to come, before which its sum stays at the target or over. */
@@ -193,17 +195,17 @@ final class Tally {
     return total;
   }
 
-  private static long nthHighest(long[] values, int n) {
-    long[] top = new long[n];
+  /** As many as {@link Weights#WATCH_SITES}. */
+  private static long thirdHighest(long[] values) {
+    long first = NEVER;
+    long second = NEVER;
+    long third = NEVER;
     for (long value : values) {
-      long displaced = value;
-      for (int i = 0; i < n; i++) {
-        long lower = Math.min(top[i], displaced);
-        top[i] = Math.max(top[i], displaced);
-        displaced = lower;
-      }
+      third = Math.max(third, Math.min(second, value));
+      second = Math.max(second, Math.min(first, value));
+      first = Math.max(first, value);
     }
-    return top[n - 1];
+    return third;
   }
 
   private void open(int record, Weights weights) {

@@ -88,7 +88,7 @@ final class VerdictFiler {
   private int addRecord(long hash, long low, int tag) {
     int record = table.add(hash, low, tag);
     verdicts.adopt(record, hash, low, tag);
-    alerts.open(record, verdicts.count(record));
+    alerts.open(record, verdicts.confidence(record));
     sealer.recordAdded();
     return record;
   }
@@ -104,7 +104,7 @@ final class VerdictFiler {
     // Short loops of independent loads overlap their misses.
     table.findLikely(hashes, size, records);
     touched += table.records().touch(records, size);
-    touched += verdicts.tails().touch(hashes, size);
+    long horizonMillis = retention.horizonMillis();
     long weight = alerts.weights().of(reporter);
     for (int i = 0; i < size; i++) {
       long low = entries.low(batch[i]);
@@ -114,15 +114,16 @@ final class VerdictFiler {
               : table.find(hashes[i], low, tags[i]);
       if (record == NONE) {
         record = addRecord(hashes[i], low, tags[i]);
-      } else if (verdicts.count(record) == 0
-          || verdicts.newestMillis(record) < retention.horizonMillis()) {
+      } else if (verdicts.count(record) == 0 || verdicts.newestMillis(record) < horizonMillis) {
         alerts.open(record, 0);
       }
       int confidence = entries.confidence(batch[i]);
       int shard = PrefixTable.shardOf(hashes[i]);
-      verdicts.add(shard, record, PageTable.pack(page, confidence), stampMillis);
+      int inTail = verdicts.add(shard, record, PageTable.pack(page, confidence), stampMillis);
       alerts.filed(record, weight * confidence);
-      sealer.filed(shard);
+      if (inTail % Sealer.LONG_TAIL == 0) {
+        sealer.sealIfLong(shard);
+      }
     }
   }
 }

@@ -31,6 +31,8 @@ public final class Weights {
   private final int seatCount;
   private final int mostWithoutNews;
   private final long thresholdBasisPoints;
+  private final long findBar;
+  private final long watchBar;
 
   /** {@code byKey} is by reporter number, and must be 0 for any key that does not count. */
   public Weights(Roster roster, double threshold, int[] byKey) {
@@ -42,6 +44,8 @@ public final class Weights {
     siteByKey = roster.rows().stream().mapToInt(row -> sites.getOrDefault(row.site(), 0)).toArray();
     siteCount = sites.size();
     seatCount = roster.seatCount();
+    findBar = bar(thresholdBasisPoints);
+    watchBar = bar(POINT);
     long underWatch = Math.max(WATCH_SITES - 1, (watchBar() - 1) / FULL_VOTE);
     mostWithoutNews = (int) Math.min((findBar() - 1) / FULL_VOTE, underWatch);
   }
@@ -57,7 +61,7 @@ public final class Weights {
 
   /** 21%: a node finds a quorum here. */
   public long findBar() {
-    return bar(thresholdBasisPoints);
+    return findBar;
   }
 
   /** 20%: it bears out another's finding here. Liars alone never reach this. */
@@ -77,7 +81,11 @@ public final class Weights {
 
   /** 1%. */
   public long watchBar() {
-    return bar(POINT);
+    return watchBar;
+  }
+
+  long leastBar() {
+    return Math.min(findBar, watchBar);
   }
 
   /** For explaining: tallies are in integers. */

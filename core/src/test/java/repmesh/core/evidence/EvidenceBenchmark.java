@@ -24,8 +24,8 @@ import repmesh.core.testing.MemoryFolder;
 /**
  * Times the store in simulated time, on 150 verdicts a second from each of 3,000 reporters: 11
  * minutes to fill it, and 3 that are measured, one of them a burst. It is no test. Run its main
- * method with a node's flags, and the Zipf exponent as the argument. The results are in
- * journal/sorted-runs.md.
+ * method with a node's flags, and the Zipf exponent as the argument, and {@code -Dgap=MILLIS} for
+ * another gap between pages. The results are in journal/sorted-runs.md.
  */
 final class EvidenceBenchmark implements EvidenceStore.Listener {
   private static final int REPORTERS = 3_000;
@@ -33,8 +33,8 @@ final class EvidenceBenchmark implements EvidenceStore.Listener {
   private static final int PREFIXES = 2_000_000;
   private static final int BURST = 400_000;
   private static final int TICK_MILLIS = 20;
-  private static final int TICKS_PER_PAGE = 33;
-  private static final int PAGES_AHEAD = 48;
+  private static final int TICKS_PER_PAGE = Integer.getInteger("gap", 660) / TICK_MILLIS;
+  private static final int PAGES_AHEAD = 31_000 / TICK_MILLIS / TICKS_PER_PAGE + 2;
   private static final long START_MILLIS = 1_800_000_000_000L;
   private static final long MINUTE = 60_000;
 
