@@ -38,8 +38,13 @@ public final class ThreadWorker implements Worker {
   public void submit(Runnable task) {
     tasks.add(task);
     if (++submitted % TASKS_PER_WAKE == 0) {
-      thread.execute(this::runAll);
+      begin();
     }
+  }
+
+  @Override
+  public void begin() {
+    thread.execute(this::runAll);
   }
 
   @Override

@@ -93,30 +93,6 @@ final class Run {
     carryOver(older, next, older.keyCount, dead);
   }
 
-  /** Becomes that run's verdicts of those pages. */
-  void copyBetween(Run run, PageTable pages, long firstPage, long untilPage) {
-    clear(run.keyCount, run.size);
-    for (int key = 0; key < run.keyCount; key++) {
-      int start = run.start(key);
-      int at = run.end(key);
-      while (at > start && !pages.cameBefore(run.verdicts[at - 1], firstPage)) {
-        at--;
-      }
-      for (; at < run.end(key) && pages.cameBefore(run.verdicts[at], untilPage); at++) {
-        verdicts[size++] = run.verdicts[at];
-      }
-      endKey(run.order(key), run.low(key));
-    }
-  }
-
-  /** Adds to the number of each verdict's page. */
-  void renumber(long pages) {
-    int shift = PageTable.pack(pages, 0);
-    for (int at = 0; at < size; at++) {
-      verdicts[at] += shift;
-    }
-  }
-
   private void carryOver(Run from, int firstKey, int untilKey, PageTable.Dead dead) {
     for (int key = firstKey; key < untilKey; key++) {
       append(from, key, dead);

@@ -1,8 +1,6 @@
 package repmesh.core.evidence;
 
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.IntBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
@@ -11,8 +9,8 @@ import repmesh.core.bytes.Hash;
 
 /**
  * The file of one round. Its first record lists the pages that came since the round before, and
- * each of the others has their verdicts in a few shards, as runs. Every record ends in a tag that
- * only this node can make, so what bears one needs no other check.
+ * each of the others has their verdicts in a few shards, as {@link PackedRun}s. Every record ends
+ * in a tag that only this node can make, so what bears one needs no other check.
  *
  * @param keyOf a digest of the key that a reporter has now, or 0. Rival rosters may differ on it
  */
@@ -22,7 +20,7 @@ record RunFormat(Hash secret, IntToLongFunction keyOf) {
   static final int TAG_BYTES = 16;
 
   /** Changes with the layout, so that a later release takes these files for damaged. */
-  private static final int LAYOUT = 1;
+  private static final int LAYOUT = 2;
 
   /** The record comes with room for its tag. */
   byte[] tagged(long file, int index, byte[] record) {
@@ -40,30 +38,6 @@ record RunFormat(Hash secret, IntToLongFunction keyOf) {
             record,
             record.length - TAG_BYTES,
             record.length);
-  }
-
-  static IntBuffer intsOf(byte[] record) {
-    return ByteBuffer.wrap(record).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer();
-  }
-
-  static int intsFor(Run run) {
-    return 2 + run.keyCount() * Run.KEY_INTS + run.size();
-  }
-
-  /** In a file, pages are numbered from its first. The run is spoilt. */
-  static void write(Run run, long firstPage, IntBuffer out) {
-    run.renumber(-firstPage);
-    out.put(run.keyCount()).put(run.size());
-    out.put(run.keys(), 0, run.keyCount() * Run.KEY_INTS).put(run.verdicts(), 0, run.size());
-  }
-
-  static void read(IntBuffer in, long firstPage, Run run) {
-    int keyCount = in.get();
-    int size = in.get();
-    run.clear(keyCount, size);
-    run.resize(keyCount, size);
-    in.get(run.keys(), 0, keyCount * Run.KEY_INTS).get(run.verdicts(), 0, size);
-    run.renumber(firstPage);
   }
 
   private byte[] tagOf(long file, int index, byte[] record) {

@@ -4,7 +4,6 @@ import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,8 +37,6 @@ final class RunLoader {
     }
   }
 
-  private record Part(long firstPage, IntBuffer ints) {}
-
   private final PageTable pages;
   private final Sealer sealer;
   private final Retention retention;
@@ -48,9 +45,7 @@ final class RunLoader {
   /** By reporter, the first page of each stretch that was loaded, and its last. */
   private final Int2ObjectMap<NavigableMap<Long, long[]>> loaded = new Int2ObjectOpenHashMap<>();
 
-  private final Run piece = new Run();
-  private Run merged = new Run();
-  private Run spare = new Run();
+  private final Run merged = new Run();
 
   RunLoader(PageTable pages, Sealer sealer, Retention retention, Worker worker) {
     this.worker = worker;
@@ -91,12 +86,12 @@ final class RunLoader {
     }
     // The worker merges one record of each file while the next are read and checked.
     for (int index = 1; index < RunFormat.RECORDS && !sources.isEmpty(); index++) {
-      var parts = new ArrayList<Part>();
+      var parts = new ArrayList<PackedRun>();
       for (Source source : sources) {
         byte[] record = source.isSound ? files.read(source.file, index) : null;
         source.isSound = format.isSound(source.file, index, record);
         if (record != null && source.isSound) {
-          parts.add(new Part(source.firstPage, RunFormat.intsOf(record)));
+          parts.add(new PackedRun(record, source.firstPage));
         }
       }
       worker.finish();
@@ -106,9 +101,12 @@ final class RunLoader {
       }
       for (int i = 0; i < RunFormat.SHARDS_PER_RECORD; i++) {
         int shard = (index - 1) * RunFormat.SHARDS_PER_RECORD + i;
-        parts.forEach(part -> worker.submit(() -> mergeNext(part)));
-        worker.submit(() -> fill(shard));
+        worker.submit(() -> {
+          PackedRun.mergeNext(parts, merged);
+          sealer.fill(shard, merged);
+        });
       }
+      worker.begin();
     }
     worker.finish();
     var writer =
@@ -121,19 +119,6 @@ final class RunLoader {
       }
     }
     return writer;
-  }
-
-  private void mergeNext(Part part) {
-    RunFormat.read(part.ints, part.firstPage, piece);
-    Run before = merged;
-    spare.merge(before, piece, PageTable.Dead.NONE, (_, _) -> {});
-    merged = spare;
-    spare = before;
-  }
-
-  private void fill(int shard) {
-    sealer.fill(shard, merged);
-    merged.clear(0, 0);
   }
 
   /** Returns the newest stamp. */

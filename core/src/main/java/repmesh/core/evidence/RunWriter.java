@@ -1,7 +1,6 @@
 package repmesh.core.evidence;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.nio.IntBuffer;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -19,10 +18,8 @@ final class RunWriter {
   private final PageTable pages;
   private final Deque<Runnable> writes = new ArrayDeque<>();
   private final Deque<Written> written = new ArrayDeque<>();
-  private final Run added = new Run();
   private PageList list = new PageList();
-  private int[] ints = {};
-  private int intCount;
+  private ByteBuffer packed = ByteBuffer.allocate(0);
   private long file;
 
   // The pages of the round's file.
@@ -83,15 +80,10 @@ final class RunWriter {
 
   /** Takes each shard's new run in turn. */
   void sealed(int shard, Run run) {
-    added.copyBetween(run, pages, firstPage, untilPage);
-    int end = intCount + RunFormat.intsFor(added);
-    ints = IntArrays.grow(ints, end);
-    RunFormat.write(added, firstPage, IntBuffer.wrap(ints).position(intCount));
-    intCount = end;
+    packed = PackedRun.write(run, pages, firstPage, untilPage, packed);
     if ((shard + 1) % RunFormat.SHARDS_PER_RECORD == 0) {
-      byte[] record = new byte[intCount * Integer.BYTES + RunFormat.TAG_BYTES];
-      RunFormat.intsOf(record).put(ints, 0, intCount);
-      intCount = 0;
+      byte[] record = new byte[packed.position() + RunFormat.TAG_BYTES];
+      packed.get(0, record, 0, packed.position()).clear();
       add(file, (shard + 1) / RunFormat.SHARDS_PER_RECORD, record);
     }
   }

@@ -9,5 +9,8 @@ public interface Worker {
 
   void submit(Runnable task);
 
+  /** The tasks so far are long, and the caller has other work meanwhile. */
+  default void begin() {}
+
   default void finish() {}
 }
