@@ -20,8 +20,8 @@ final class Alerts {
   static final long MOST_DEFERRED_MILLIS = 1_000;
 
   // In a record. The margin is the upper half of the flags.
-  private static final int FLAGS = SortedVerdicts.END;
-  private static final int SLACK = FLAGS + 1;
+  private static final int FLAGS = PrefixTable.TAG;
+  private static final int SLACK = SortedVerdicts.END;
 
   /** The low bits of the time of the timer, if it is {@link #TIMED}. */
   private static final int TIMER = SLACK + 1;
@@ -31,10 +31,10 @@ final class Alerts {
 
   private static final int ALERT_AFTER = SPENT_UNTIL + 1;
 
-  private static final int QUEUED = 1;
-  private static final int WATCHED = 2;
-  private static final int TIMED = 4;
-  private static final int HEAVY = 8;
+  private static final int QUEUED = 1 << PrefixTable.TAG_BITS;
+  private static final int WATCHED = QUEUED << 1;
+  private static final int TIMED = QUEUED << 2;
+  private static final int HEAVY = QUEUED << 3;
   private static final long OFF = Long.MAX_VALUE;
 
   /** Slack is in units of so much of a tally, to fit an int. */

@@ -126,7 +126,7 @@ public final class EvidenceStore {
 
   /** Holds each reporter to so many verdicts from now on. */
   public void shareOut(long ofSeat, long ofGuest) {
-    worker.finish();
+    finish();
     retention.shareOut(ofSeat, ofGuest);
   }
 
@@ -137,7 +137,7 @@ public final class EvidenceStore {
 
   /** Grows whenever a seat loses verdicts that are beyond its share, which can undo a quorum. */
   public long overdrafts() {
-    worker.finish();
+    finish();
     return retention.overdrafts();
   }
 
@@ -146,7 +146,7 @@ public final class EvidenceStore {
    * than its quota allows. No honest seat does.
    */
   public void forEachFlooder(IntConsumer taker) {
-    worker.finish();
+    finish();
     retention.forEachFlooderSince(Math.max(horizonMillis, doubtedUntilMillis), taker);
   }
 
@@ -206,24 +206,24 @@ public final class EvidenceStore {
     if (writer != null) {
       writer.filed(reporter, number, stampMillis, filed, entries);
       if (writer.listedBytes() > MOST_LISTED_BYTES) {
-        sealer.beginRound();
+        beginRound();
       }
     }
     if (pages.size() > EvidenceBudget.MOST_PAGES && !sealer.isInRound()) {
       retention.shedUpTo(pages.middleMillis());
       passes.reweigh(0, Weights.ANY_TALLY, false);
-      sealer.beginRound();
+      beginRound();
     }
     if (sealer.unsealedBytes()
         > Math.min(mostBytes / 16, MOST_UNSEALED_BYTES + sealer.takenBytes() / 16)) {
-      sealer.beginRound();
+      beginRound();
     }
     var _ = sealer.advance((filed + 8L) * COPIED_PER_FILED);
   }
 
   /** Alerts and {@link #support} go by these from now on. The tallying is left to {@link #step}. */
   public void weigh(Weights next) {
-    worker.finish();
+    finish();
     Weights before = alerts.weights();
     alerts.weigh(next);
     passes.reweigh(
@@ -237,7 +237,7 @@ public final class EvidenceStore {
    * stance of a prefix that is new to the store, or whose verdicts had all expired, asks for any.
    */
   public void alertAfter(Prefix prefix, Stance stance, long quorumMillis) {
-    worker.finish();
+    finish();
     int record = filer.recordOf(prefix, stance);
     if (record != NONE) {
       alerts.alertAfter(record, quorumMillis);
@@ -249,14 +249,14 @@ public final class EvidenceStore {
    * NEVER. A reporter counts once, at its highest confidence.
    */
   public long quorumMillis(Prefix prefix, Stance stance, Weights weights, long bar) {
-    worker.finish();
+    finish();
     int record = filer.recordOf(prefix, stance);
     return record == NONE ? NEVER : tally.quorum(record, NEVER, weights, bar).millis();
   }
 
   /** Whether that time, for attacks, is {@code fromMillis} or later. */
   public boolean hasAttackSince(Prefix prefix, long fromMillis, Weights weights, long bar) {
-    worker.finish();
+    finish();
     int record = filer.recordOf(prefix, Stance.ATTACK);
     return record != NONE && tally.hasQuorum(record, fromMillis, weights, bar);
   }
@@ -264,7 +264,7 @@ public final class EvidenceStore {
   /** An attack quorum's time, of the verdicts stamped in that span. */
   public long attackMillisBetween(
       Prefix prefix, long fromMillis, long untilMillis, Weights weights, long bar) {
-    worker.finish();
+    finish();
     int record = filer.recordOf(prefix, Stance.ATTACK);
     return record == NONE
         ? NEVER
@@ -272,7 +272,7 @@ public final class EvidenceStore {
   }
 
   public Support support(Prefix prefix, long nowMillis) {
-    worker.finish();
+    finish();
     Weights weights = alerts.weights();
     Tally.Live attack =
         tally.live(filer.recordOf(prefix, Stance.ATTACK), nowMillis, weights, Long.MAX_VALUE);
@@ -291,7 +291,7 @@ public final class EvidenceStore {
   }
 
   private void forEachVerdictSince(long sinceMillis, Prefix prefix, Visitor visitor) {
-    worker.finish();
+    finish();
     SortedVerdicts.Reader reader = spareReader != null ? spareReader : verdicts.new Reader();
     spareReader = null;
     for (Stance stance : Stance.values()) {
@@ -324,7 +324,7 @@ public final class EvidenceStore {
 
   /** The same, but those from {@code keptMillis} on still make quorums. */
   public void expire(long millis, long keptMillis) {
-    worker.finish();
+    finish();
     horizonMillis = Math.max(horizonMillis, millis);
     if (retention.expire(keptMillis)) {
       passes.expired(keptMillis);
@@ -336,7 +336,7 @@ public final class EvidenceStore {
    * not, no alert is owed for what was filed, unless {@link #owedSinceMillis} says so.
    */
   public boolean step(long nowMillis, Listener listener) {
-    worker.finish();
+    finish();
     this.nowMillis = nowMillis;
     alerts.advanceTo(nowMillis);
     passes.advanceTo(nowMillis);
@@ -357,7 +357,7 @@ public final class EvidenceStore {
    * put off for a second, and only while such prefixes take a tenth of a core.
    */
   public long owedSinceMillis() {
-    worker.finish();
+    finish();
     return Math.min(alerts.waitingSinceMillis(), passes.owedSinceMillis());
   }
 
@@ -382,7 +382,7 @@ public final class EvidenceStore {
 
   /** Whether it has had no room for verdicts that could still make a quorum. */
   public boolean lacksLiveVerdicts() {
-    worker.finish();
+    finish();
     return retention.hasShedSince(deadMillis(), alerts.weights())
         || (doubtedUntilMillis > deadMillis()
             && retention.hasDroppedSince(deadMillis(), alerts.weights()));
@@ -390,7 +390,7 @@ public final class EvidenceStore {
 
   /** Whether it has had room for all the reporter's verdicts from that time on. */
   public boolean hasKept(int reporter, long sinceMillis) {
-    worker.finish();
+    finish();
     return retention.keeps(reporter, sinceMillis);
   }
 
@@ -406,15 +406,15 @@ public final class EvidenceStore {
 
   /** Seals all that has come, at once. */
   void seal() {
-    worker.finish();
+    finish();
     var _ = sealer.advance(Long.MAX_VALUE);
-    sealer.beginRound();
+    beginRound();
     var _ = sealer.advance(Long.MAX_VALUE);
   }
 
   /** What its verdicts and watches take. */
   public long takenBytes() {
-    worker.finish();
+    finish();
     return sealer.takenBytes()
         + (long) table.records().taken() * Sealer.RECORD_BYTES
         + (long) alerts.watches() * WATCH_BYTES;
@@ -423,6 +423,18 @@ public final class EvidenceStore {
   /** In verdicts read so far. */
   long work() {
     return alerts.work();
+  }
+
+  private void finish() {
+    worker.finish();
+    filer.flush();
+  }
+
+  private void beginRound() {
+    if (!sealer.isInRound()) {
+      filer.flush();
+      sealer.beginRound();
+    }
   }
 
   private void continuePass(Listener listener) {

@@ -15,6 +15,9 @@ final class Passes {
   private static final int WORK_PER_SEARCH = 40;
   private static final int PACED_WORK_PER_MILLI = 3_000;
 
+  /** A pass that outlasts the burst earns a rest at this rate, which a round ends. */
+  private static final int RESTED_WORK_PER_MILLI = 200;
+
   /** So a small mesh never waits. */
   private static final int PACED_BURST = 1_000_000;
 
@@ -193,7 +196,7 @@ final class Passes {
     passedRecord = record;
     if (record == NONE) {
       retention.trimmed(pass.frees);
-      restUntilMillis = nowMillis + 2 * Math.max(0, pass.work - PACED_BURST) / PACED_WORK_PER_MILLI;
+      restUntilMillis = nowMillis + Math.max(0, pass.work - PACED_BURST) / RESTED_WORK_PER_MILLI;
       pass = new Pass();
       verdicts.shrink();
     } else if (table.isInUse(record)) {

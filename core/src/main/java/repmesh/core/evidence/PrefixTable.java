@@ -14,9 +14,11 @@ final class PrefixTable {
 
   private static final int LOW = 2;
 
-  /** It is 0 in a free record. */
-  private static final int TAG = 4;
+  /** In the low bits of this int, whose rest is the alert's. It is 0 in a free record. */
+  static final int TAG = 4;
 
+  static final int TAG_BITS = 9;
+  private static final int TAG_MASK = (1 << TAG_BITS) - 1;
   static final int END = 5;
   static final int RECORD_BYTES = 64;
 
@@ -82,7 +84,7 @@ final class PrefixTable {
   }
 
   int tag(int record) {
-    return records.getInt(record, TAG);
+    return records.getInt(record, TAG) & TAG_MASK;
   }
 
   /** For each hash, the first record whose slot fits it, or NONE. */
@@ -166,7 +168,7 @@ final class PrefixTable {
     int at = records.offset(record);
     return BlockPool.getLong(slab, at + HASH) == hash
         && BlockPool.getLong(slab, at + LOW) == low
-        && slab[at + TAG] == tag;
+        && (slab[at + TAG] & TAG_MASK) == tag;
   }
 
   private long offsetOf(long low, int tag) {

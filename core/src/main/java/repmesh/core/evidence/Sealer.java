@@ -1,6 +1,5 @@
 package repmesh.core.evidence;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -18,7 +17,7 @@ final class Sealer {
   private static final int LEAST_TO_COMPACT = 64;
 
   /** A busy prefix has many repeats, so a long tail is sealed by itself. */
-  static final int LONG_TAIL = 8_192;
+  private static final int LONG_TAIL = 8_192;
 
   private static final int ROOMY_ONE_IN = 32;
   private static final int MOST_ROOMY_RECORDS = 3_500_000;
@@ -47,11 +46,8 @@ final class Sealer {
   private long[] orders = {};
   private long[] lows = {};
 
-  /** The tail: each entry's record, or later its group, and its verdict. */
+  /** The tail: each entry's link, or later its group, and its verdict. */
   private int[] taken = {};
-
-  /** Open addressing, from a record to its group and one more. */
-  private int[] groupSlots = {};
 
   private long[] sortKeys = {};
 
@@ -63,6 +59,7 @@ final class Sealer {
   private long rounds;
   private long merges;
   private long runInts;
+  private boolean hasLooseKeys;
 
   /** Those that were made since the round began, which it mostly does not free. */
   private long newRecords;
@@ -109,6 +106,11 @@ final class Sealer {
     return rounds;
   }
 
+  /** Whether a run may have a key that has no record. */
+  boolean hasLooseKeys() {
+    return hasLooseKeys;
+  }
+
   void recordAdded() {
     newRecords += isRoomy() ? 0 : 1;
   }
@@ -124,7 +126,7 @@ final class Sealer {
 
   /** Records may be dropped. */
   void sealIfLong(int shard) {
-    if (tails.size(shard) >= verdicts.shard(shard).runInts() / 16) {
+    if (tails.size(shard) >= Math.max(LONG_TAIL, verdicts.shard(shard).runInts() / 8)) {
       var _ = seal(shard, false);
     }
   }
@@ -167,6 +169,7 @@ final class Sealer {
    * start has time only for the busiest keys.
    */
   void fill(int index, Run loaded) {
+    hasLooseKeys |= loaded.size() > 0;
     int least = Math.max(LEAST_TO_COMPACT, 32 * alerts.weights().seatCount());
     old.clear(0, 0);
     merged.merge(
@@ -213,6 +216,7 @@ final class Sealer {
         && alerts.isIdle(record)
         && (count == 0 || alerts.asksForAny(record))) {
       table.remove(record);
+      hasLooseKeys |= count > 0;
     }
   }
 
@@ -220,15 +224,28 @@ final class Sealer {
   private void sortTail(int shard, long untilPage) {
     int size = tails.size(shard);
     taken = IntArrays.grow(taken, 2 * size, 0);
-    tails.moveTo(shard, taken);
-    int count = size;
-    while (count > 0 && !pages.cameBefore(taken[2 * count - 1], untilPage)) {
-      count--;
+    groupRecords = IntArrays.grow(groupRecords, size, 0);
+    groupSizes = IntArrays.grow(groupSizes, size, 0);
+    tails.copyTo(shard, taken);
+    int groups = 0;
+    int count = 0;
+    for (; count < size && pages.cameBefore(taken[2 * count + 1], untilPage); count++) {
+      int link = taken[2 * count];
+      int group = link < 0 ? groups++ : taken[2 * tails.placeOf(shard, link)];
+      if (link < 0) {
+        groupRecords[group] = ~link;
+        groupSizes[group] = 0;
+      }
+      groupSizes[group]++;
+      taken[2 * count] = group;
     }
-    for (int i = count; i < size; i++) {
-      var _ = tails.add(shard, taken[2 * i], taken[2 * i + 1]);
+    for (int place = count; place < size; place++) {
+      int link = taken[2 * place];
+      if (link >= 0 && tails.placeOf(shard, link) < count) {
+        tails.cutLink(shard, place, groupRecords[taken[2 * tails.placeOf(shard, link)]]);
+      }
     }
-    int groups = group(count);
+    tails.dropFirst(shard, count);
     sortGroups(groups);
     sorted.clear(groups, count);
     for (int key = 0; key < groups; key++) {
@@ -242,31 +259,6 @@ final class Sealer {
     for (int i = 0; i < count; i++) {
       packed[groupSizes[taken[2 * i]]++] = taken[2 * i + 1];
     }
-  }
-
-  /** Gives so many of the entries their groups, and returns how many those are. */
-  private int group(int count) {
-    groupRecords = IntArrays.grow(groupRecords, count, 0);
-    groupSizes = IntArrays.grow(groupSizes, count, 0);
-    int mask = HashCommon.nextPowerOfTwo(2 * count + 1) - 1;
-    groupSlots = IntArrays.grow(groupSlots, mask + 1, 0);
-    Arrays.fill(groupSlots, 0, mask + 1, 0);
-    int groups = 0;
-    for (int i = 0; i < count; i++) {
-      int record = taken[2 * i];
-      int slot = HashCommon.mix(record) & mask;
-      while (groupSlots[slot] != 0 && groupRecords[groupSlots[slot] - 1] != record) {
-        slot = (slot + 1) & mask;
-      }
-      if (groupSlots[slot] == 0) {
-        groupRecords[groups] = record;
-        groupSizes[groups] = 0;
-        groupSlots[slot] = ++groups;
-      }
-      taken[2 * i] = groupSlots[slot] - 1;
-      groupSizes[groupSlots[slot] - 1]++;
-    }
-    return groups;
   }
 
   /** By the upper half of each key, which is a salted hash, and then by insertion. */

@@ -13,7 +13,8 @@ final class SortedVerdicts {
   private static final int NEWEST_MILLIS = PrefixTable.END;
   private static final int COUNT = NEWEST_MILLIS + 2;
   private static final int IN_TAIL = COUNT + 1;
-  private static final int CONFIDENCE = IN_TAIL + 1;
+  private static final int LAST_IN_TAIL = IN_TAIL + 1;
+  private static final int CONFIDENCE = LAST_IN_TAIL + 1;
   static final int END = CONFIDENCE + 1;
 
   /** More than all seats together can give. */
@@ -47,7 +48,6 @@ final class SortedVerdicts {
     private final int[] batch = new int[READ_AT_ONCE];
     private Shard shard = shards[0];
     private int shardIndex;
-    private int record;
     private int leftInTail;
     private int entry;
     private int runFirst;
@@ -66,12 +66,11 @@ final class SortedVerdicts {
     }
 
     /** The same for a key that may have verdicts without a record. */
-    VerdictBuffer open(int next, long hash, long low, int tag) {
+    VerdictBuffer open(int record, long hash, long low, int tag) {
       shardIndex = PrefixTable.shardOf(hash);
       shard = shards[shardIndex];
-      record = next;
       leftInTail = record == NONE ? 0 : inTail(record);
-      entry = tails.size(shardIndex);
+      entry = record == NONE ? 0 : records.getInt(record, LAST_IN_TAIL);
       int key = shard.find(PrefixTable.orderOf(hash, tag), low);
       runFirst = key < 0 ? 0 : shard.start(key);
       runAt = key < 0 ? 0 : shard.start(key + 1);
@@ -124,7 +123,7 @@ final class SortedVerdicts {
 
     private int takeFromTail() {
       int count = Math.min(leftInTail, READ_AT_ONCE);
-      entry = tails.findBefore(shardIndex, entry, record, batch, count);
+      entry = tails.follow(shardIndex, entry, batch, count);
       leftInTail -= count;
       return count;
     }
@@ -220,17 +219,18 @@ final class SortedVerdicts {
     lower(record, left + count, (long) left * Entry.CERTAIN + confidenceOf(run, start, count));
   }
 
-  /** Returns the size of the shard's tail. */
+  /** Returns its entry in the shard's tail. */
   int add(int shard, int record, int verdict, long stampMillis) {
     int[] slab = records.slab(record);
     int at = records.offset(record);
     slab[at + COUNT]++;
-    slab[at + IN_TAIL]++;
+    int link = slab[at + IN_TAIL]++ > 0 ? slab[at + LAST_IN_TAIL] : ~record;
     slab[at + CONFIDENCE] =
         Math.min(ANY_CONFIDENCE, slab[at + CONFIDENCE] + VerdictBuffer.confidenceOf(verdict));
     long newestMillis = BlockPool.getLong(slab, at + NEWEST_MILLIS);
     BlockPool.putLong(slab, at + NEWEST_MILLIS, Math.max(stampMillis, newestMillis));
-    return tails.add(shard, record, verdict);
+    slab[at + LAST_IN_TAIL] = tails.add(shard, link, verdict);
+    return slab[at + LAST_IN_TAIL];
   }
 
   private void lower(int record, int count, long confidence) {

@@ -8,8 +8,11 @@ import repmesh.core.log.entry.Prefix;
 
 /** Puts each verdict in the tail of its shard, and takes it from the slack of its record. */
 final class VerdictFiler {
-  /** So many verdicts wait for memory together. */
-  private static final int BATCH = 64;
+  /** So many verdicts wait for memory together. One page has too few. */
+  private static final int BATCH = 256;
+
+  /** A shard's tail is looked at after so many verdicts. */
+  private static final int TAIL_CHECKED_EVERY = 1_024;
 
   private final PrefixTable table;
   private final SortedVerdicts verdicts;
@@ -18,9 +21,12 @@ final class VerdictFiler {
   private final Retention retention;
   private final Alerts alerts;
 
-  /** The places of a batch's verdicts in their page. */
-  private final int[] batch = new int[BATCH];
-
+  // The verdicts that wait.
+  private int size;
+  private final int[] packed = new int[BATCH];
+  private final long[] lows = new long[BATCH];
+  private final long[] stamps = new long[BATCH];
+  private final int[] supports = new int[BATCH];
   private final int[] tags = new int[BATCH];
   private final long[] hashes = new long[BATCH];
   private final int[] records = new int[BATCH];
@@ -43,19 +49,28 @@ final class VerdictFiler {
     this.alerts = alerts;
   }
 
-  /** Returns how many verdicts it has. */
+  /** Returns how many verdicts it has. The last of them wait for {@link #flush}. */
   int file(int reporter, long stampMillis, PackedEntries entries) {
     long page = pages.add(reporter, stampMillis);
+    int weight = alerts.weights().of(reporter);
     int count = 0;
     for (int i = 0; i < entries.size(); i++) {
-      if (entries.kind(i) != Kind.CONFIRM_ATTACK && entries.confidence(i) > 0) {
-        batch[count++ % BATCH] = i;
-        if (count % BATCH == 0) {
-          fileBatch(page, reporter, stampMillis, entries, BATCH);
+      Kind kind = entries.kind(i);
+      int confidence = entries.confidence(i);
+      if (kind != Kind.CONFIRM_ATTACK && confidence > 0) {
+        Stance stance = kind == Kind.ATTACK ? Stance.ATTACK : Stance.CLEAR;
+        tags[size] = PrefixTable.tagOf(entries.shape(i), stance);
+        lows[size] = entries.low(i);
+        hashes[size] = table.hash(entries.high(i), lows[size], tags[size]);
+        packed[size] = PageTable.pack(page, confidence);
+        stamps[size] = stampMillis;
+        supports[size] = weight * confidence;
+        count++;
+        if (++size == BATCH) {
+          flush();
         }
       }
     }
-    fileBatch(page, reporter, stampMillis, entries, count % BATCH);
     return count;
   }
 
@@ -64,7 +79,7 @@ final class VerdictFiler {
     int tag = PrefixTable.tagOf(prefix.shape(), stance);
     long hash = table.hash(prefix.high(), prefix.low(), tag);
     int record = table.find(hash, prefix.low(), tag);
-    return record == NONE && verdicts.holds(hash, prefix.low(), tag)
+    return record == NONE && sealer.hasLooseKeys() && verdicts.holds(hash, prefix.low(), tag)
         ? addRecord(hash, prefix.low(), tag)
         : record;
   }
@@ -87,43 +102,36 @@ final class VerdictFiler {
 
   private int addRecord(long hash, long low, int tag) {
     int record = table.add(hash, low, tag);
-    verdicts.adopt(record, hash, low, tag);
+    if (sealer.hasLooseKeys()) {
+      verdicts.adopt(record, hash, low, tag);
+    }
     alerts.open(record, verdicts.confidence(record));
     sealer.recordAdded();
     return record;
   }
 
-  private void fileBatch(
-      long page, int reporter, long stampMillis, PackedEntries entries, int size) {
-    for (int i = 0; i < size; i++) {
-      int entry = batch[i];
-      Stance stance = entries.kind(entry) == Kind.ATTACK ? Stance.ATTACK : Stance.CLEAR;
-      tags[i] = PrefixTable.tagOf(entries.shape(entry), stance);
-      hashes[i] = table.hash(entries.high(entry), entries.low(entry), tags[i]);
-    }
+  void flush() {
     // Short loops of independent loads overlap their misses.
     table.findLikely(hashes, size, records);
     touched += table.records().touch(records, size);
     long horizonMillis = retention.horizonMillis();
-    long weight = alerts.weights().of(reporter);
     for (int i = 0; i < size; i++) {
-      long low = entries.low(batch[i]);
       int record =
-          records[i] != NONE && table.isOf(records[i], hashes[i], low, tags[i])
+          records[i] != NONE && table.isOf(records[i], hashes[i], lows[i], tags[i])
               ? records[i]
-              : table.find(hashes[i], low, tags[i]);
+              : table.find(hashes[i], lows[i], tags[i]);
       if (record == NONE) {
-        record = addRecord(hashes[i], low, tags[i]);
+        record = addRecord(hashes[i], lows[i], tags[i]);
       } else if (verdicts.count(record) == 0 || verdicts.newestMillis(record) < horizonMillis) {
         alerts.open(record, 0);
       }
-      int confidence = entries.confidence(batch[i]);
       int shard = PrefixTable.shardOf(hashes[i]);
-      int inTail = verdicts.add(shard, record, PageTable.pack(page, confidence), stampMillis);
-      alerts.filed(record, weight * confidence);
-      if (inTail % Sealer.LONG_TAIL == 0) {
+      int entry = verdicts.add(shard, record, packed[i], stamps[i]);
+      alerts.filed(record, supports[i]);
+      if (entry % TAIL_CHECKED_EVERY == 0) {
         sealer.sealIfLong(shard);
       }
     }
+    size = 0;
   }
 }
