@@ -132,9 +132,13 @@ final class Alerts {
     records.putInt(record, SLACK, units(slack));
   }
 
-  void filed(int record, long support) {
-    if (support > 0
-        && (becomesHeavy(record) || (takeSlack(record, units(support)) && mayBeNews(record)))) {
+  /** The record is at that place. This is the hottest path, and mostly finds nothing to do. */
+  void filed(int record, int[] slab, int at, int support) {
+    int left = Math.max(0, slab[at + SLACK] - (support + UNIT - 1) / UNIT);
+    slab[at + SLACK] = left;
+    long most = (long) slab[at + SortedVerdicts.CONFIDENCE] * Weights.FULL;
+    boolean isNewlyHeavy = (slab[at + FLAGS] & HEAVY) == 0 && most >= weights.findBar();
+    if ((left == 0 || isNewlyHeavy) && (becomesHeavy(record) || mayBeNews(record))) {
       request(record);
     }
   }

@@ -1,5 +1,6 @@
 package repmesh.core.evidence;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
 /**
@@ -38,6 +39,8 @@ final class BlockPool {
   private int lowestWithRoom;
 
   private int taken;
+  private int[] touchedSlabs = {};
+  private int[] touchedPlaces = {};
 
   BlockPool(int blockBytes) {
     blockBits = Integer.numberOfTrailingZeros(blockBytes / Integer.BYTES);
@@ -114,19 +117,34 @@ final class BlockPool {
   }
 
   /**
-   * Java has no prefetch, so this loads an int of each block that is not NONE. The misses overlap
-   * only if the loop does little else. The caller must keep the result, or it is compiled away.
+   * Java has no prefetch, so this loads that int of each block that is not NONE. The misses overlap
+   * only if their loop does next to nothing else. The caller must keep the result, or it is
+   * compiled away.
+   *
+   * @param places where in each block. It is overwritten
    */
-  int touch(int[] blocks, int count) {
+  int touch(int[] blocks, int[] places, int count) {
+    touchedSlabs = IntArrays.grow(touchedSlabs, count, 0);
+    int[] which = touchedSlabs;
+    int size = 0;
+    for (int i = 0; i < count; i++) {
+      which[size] = blocks[i] >>> indexBits;
+      places[size] = offset(blocks[i]) + places[i];
+      size += blocks[i] == NONE ? 0 : 1;
+    }
     int[][] all = slabs;
     int sum = 0;
-    for (int i = 0; i < count; i++) {
-      int block = blocks[i];
-      if (block != NONE) {
-        sum += all[block >>> indexBits][offset(block)];
-      }
+    for (int i = 0; i < size; i++) {
+      sum += all[which[i]][places[i]];
     }
     return sum;
+  }
+
+  /** The same for the first int of each. */
+  int touch(int[] blocks, int count) {
+    touchedPlaces = IntArrays.grow(touchedPlaces, count, 0);
+    Arrays.fill(touchedPlaces, 0, count, 0);
+    return touch(blocks, touchedPlaces, count);
   }
 
   int getInt(int block, int at) {

@@ -12,6 +12,7 @@ final class PageTable {
   private static final int CHUNK_BITS = 12;
   private static final int CHUNK_MASK = (1 << CHUNK_BITS) - 1;
   private static final int REPORTER_BITS = 20;
+  private static final int LEAST_ROWS = 1 << 10;
 
   /** So that every node, and every test, soon sees the numbers wrap. */
   private static final long FIRST_PAGE = ID_MASK - 100;
@@ -37,8 +38,10 @@ final class PageTable {
     long ceilingMillis;
   }
 
-  private final long[][] rows = new long[1 << (ID_BITS - CHUNK_BITS)][];
-  private final Chunk[] chunks = new Chunk[rows.length];
+  /** One ring, so that a tally's misses overlap. Its length is a power of two. */
+  private long[] rows = new long[LEAST_ROWS];
+
+  private final Chunk[] chunks = new Chunk[1 << (ID_BITS - CHUNK_BITS)];
   private long first = FIRST_PAGE;
   private long next = FIRST_PAGE;
   private long newestMillis = NEVER;
@@ -57,11 +60,13 @@ final class PageTable {
 
   long add(int reporter, long stampMillis) {
     int index = chunkOf(next);
-    if (rows[index] == null) {
-      rows[index] = new long[1 << CHUNK_BITS];
+    if (chunks[index] == null) {
       chunks[index] = new Chunk();
     }
-    rows[index][(int) next & CHUNK_MASK] = stampMillis << REPORTER_BITS | reporter;
+    if (size() == rows.length) {
+      resize(2 * rows.length);
+    }
+    rows[(int) next & (rows.length - 1)] = stampMillis << REPORTER_BITS | reporter;
     newestMillis = Math.max(newestMillis, stampMillis);
     chunks[index].oldestMillis = Math.min(chunks[index].oldestMillis, stampMillis);
     chunks[index].ceilingMillis = newestMillis;
@@ -80,7 +85,7 @@ final class PageTable {
   /** The verdicts of those pages never count. */
   void strike(long from, long until) {
     for (long page = from; page < until; page++) {
-      rows[chunkOf(page)][(int) page & CHUNK_MASK] = 0;
+      rows[(int) page & (rows.length - 1)] = 0;
       chunks[chunkOf(page)].oldestMillis = NEVER;
     }
   }
@@ -90,8 +95,16 @@ final class PageTable {
   }
 
   long rowOf(int verdict) {
-    int page = verdict >>> VerdictBuffer.CONFIDENCE_BITS;
-    return rows[page >>> CHUNK_BITS][page & CHUNK_MASK];
+    return rows[verdict >>> VerdictBuffer.CONFIDENCE_BITS & (rows.length - 1)];
+  }
+
+  /** This loop does nothing else than load, so that its misses overlap. */
+  void rowsOf(int[] verdicts, int first, int count, long[] into, int at) {
+    long[] ring = rows;
+    for (int i = 0; i < count; i++) {
+      into[at + i] =
+          ring[verdicts[first + i] >>> VerdictBuffer.CONFIDENCE_BITS & (ring.length - 1)];
+    }
   }
 
   /** No verdict that came with this one or before it is newer. */
@@ -128,8 +141,19 @@ final class PageTable {
   void forget(Dead dead) {
     for (int place = 0; dead.has(place); place++) {
       if ((++first & CHUNK_MASK) == 0) {
-        rows[chunkOf(first - 1)] = null;
+        chunks[chunkOf(first - 1)] = null;
       }
+    }
+    if (size() < rows.length / 4 && rows.length > LEAST_ROWS) {
+      resize(rows.length / 2);
+    }
+  }
+
+  private void resize(int length) {
+    long[] before = rows;
+    rows = new long[length];
+    for (long page = first; page < next; page++) {
+      rows[(int) page & (length - 1)] = before[(int) page & (before.length - 1)];
     }
   }
 

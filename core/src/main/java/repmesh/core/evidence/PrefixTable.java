@@ -40,6 +40,9 @@ final class PrefixTable {
 
   private final int[] sizes = new int[INDEXES];
 
+  @SuppressWarnings("UnusedVariable") // See BlockPool.touch.
+  private long touched;
+
   PrefixTable(Salt salt) {
     this.salt = salt;
     Arrays.fill(indexes, EMPTY);
@@ -88,15 +91,21 @@ final class PrefixTable {
   }
 
   /** For each hash, the first record whose slot fits it, or NONE. */
-  void findLikely(long[] hashes, int count, int[] likely) {
-    // This loop does little else than load, so that its misses overlap.
+  void findLikely(long[] hashes, int count, int[] likely, int[] scratch) {
+    long[][] all = indexes;
     for (int i = 0; i < count; i++) {
-      long[] slots = indexes[indexOf(hashes[i])];
-      likely[i] = (int) slots[home(hashes[i], slots)];
+      likely[i] = indexOf(hashes[i]);
+      scratch[i] = home(hashes[i], all[likely[i]]);
     }
+    // This loop does nothing else than load, so that its misses overlap.
+    long sum = 0;
     for (int i = 0; i < count; i++) {
-      long[] slots = indexes[indexOf(hashes[i])];
-      likely[i] = (int) slots[probe(slots, home(hashes[i], slots), hashes[i])];
+      sum += all[likely[i]][scratch[i]];
+    }
+    touched = sum;
+    for (int i = 0; i < count; i++) {
+      long[] slots = all[likely[i]];
+      likely[i] = (int) slots[probe(slots, scratch[i], hashes[i])];
     }
   }
 

@@ -28,8 +28,8 @@ final class Repeats {
     rows = LongArrays.grow(rows, count, 0);
     older = IntArrays.grow(older, count, 0);
     int seats = 0;
+    pages.rowsOf(verdicts, first, count, rows, 0);
     for (int i = 0; i < count; i++) {
-      rows[i] = pages.rowOf(verdicts[first + i]);
       seats |= PageTable.reporterIn(rows[i]);
     }
     newestOfSeat = IntArrays.grow(newestOfSeat, seats % Reporter.FIRST_GUEST + 1, 0);

@@ -14,7 +14,7 @@ final class SortedVerdicts {
   private static final int COUNT = NEWEST_MILLIS + 2;
   private static final int IN_TAIL = COUNT + 1;
   private static final int LAST_IN_TAIL = IN_TAIL + 1;
-  private static final int CONFIDENCE = LAST_IN_TAIL + 1;
+  static final int CONFIDENCE = LAST_IN_TAIL + 1;
   static final int END = CONFIDENCE + 1;
 
   /** More than all seats together can give. */
@@ -91,10 +91,7 @@ final class SortedVerdicts {
       long[] stamps = buffer.stamps();
       int[] votes = buffer.votes();
       int before = buffer.size();
-      // This loop does little else than load, so that its misses overlap.
-      for (int i = 0; i < count; i++) {
-        stamps[before + i] = pages.rowOf(batch[i]);
-      }
+      pages.rowsOf(batch, 0, count, stamps, before);
       long sureMillis = Math.max(leastMillis, retention.highestFloorMillis());
       int size = before;
       for (int i = 0; i < count; i++) {
@@ -219,10 +216,14 @@ final class SortedVerdicts {
     lower(record, left + count, (long) left * Entry.CERTAIN + confidenceOf(run, start, count));
   }
 
+  // These two take a record by its slab and offset too, which filing finds once.
+
+  static boolean hasNoneSince(long millis, int[] slab, int at) {
+    return slab[at + COUNT] == 0 || BlockPool.getLong(slab, at + NEWEST_MILLIS) < millis;
+  }
+
   /** Returns its entry in the shard's tail. */
-  int add(int shard, int record, int verdict, long stampMillis) {
-    int[] slab = records.slab(record);
-    int at = records.offset(record);
+  int add(int shard, int record, int[] slab, int at, int verdict, long stampMillis) {
     slab[at + COUNT]++;
     int link = slab[at + IN_TAIL]++ > 0 ? slab[at + LAST_IN_TAIL] : ~record;
     slab[at + CONFIDENCE] =

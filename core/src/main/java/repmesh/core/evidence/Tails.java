@@ -45,6 +45,16 @@ final class Tails {
     return (entry - firsts[shard]) & Integer.MAX_VALUE;
   }
 
+  /** As {@link BlockPool#touch}, of where those hashes' verdicts will go. It spoils both arrays. */
+  int touch(long[] hashes, int count, int[] lasts, int[] places) {
+    for (int i = 0; i < count; i++) {
+      int shard = PrefixTable.shardOf(hashes[i]);
+      places[i] = 2 * (ends[2 * shard] & (SLOTS - 1));
+      lasts[i] = places[i] == 0 ? BlockPool.NONE : ends[2 * shard + 1];
+    }
+    return pool.touch(lasts, places, count);
+  }
+
   /** Returns the entry. */
   int add(int shard, int link, int verdict) {
     int entry = ends[2 * shard];

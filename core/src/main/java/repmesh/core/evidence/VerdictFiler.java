@@ -30,6 +30,7 @@ final class VerdictFiler {
   private final int[] tags = new int[BATCH];
   private final long[] hashes = new long[BATCH];
   private final int[] records = new int[BATCH];
+  private final int[] scratch = new int[BATCH];
 
   @SuppressWarnings("UnusedVariable") // See BlockPool.touch.
   private long touched;
@@ -112,7 +113,8 @@ final class VerdictFiler {
 
   void flush() {
     // Short loops of independent loads overlap their misses.
-    table.findLikely(hashes, size, records);
+    touched += verdicts.tails().touch(hashes, size, records, scratch);
+    table.findLikely(hashes, size, records, scratch);
     touched += table.records().touch(records, size);
     long horizonMillis = retention.horizonMillis();
     for (int i = 0; i < size; i++) {
@@ -122,12 +124,17 @@ final class VerdictFiler {
               : table.find(hashes[i], lows[i], tags[i]);
       if (record == NONE) {
         record = addRecord(hashes[i], lows[i], tags[i]);
-      } else if (verdicts.count(record) == 0 || verdicts.newestMillis(record) < horizonMillis) {
+      }
+      int[] slab = table.records().slab(record);
+      int at = table.records().offset(record);
+      if (SortedVerdicts.hasNoneSince(horizonMillis, slab, at)) {
         alerts.open(record, 0);
       }
       int shard = PrefixTable.shardOf(hashes[i]);
-      int entry = verdicts.add(shard, record, packed[i], stamps[i]);
-      alerts.filed(record, supports[i]);
+      int entry = verdicts.add(shard, record, slab, at, packed[i], stamps[i]);
+      if (supports[i] > 0) {
+        alerts.filed(record, slab, at, supports[i]);
+      }
       if (entry % TAIL_CHECKED_EVERY == 0) {
         sealer.sealIfLong(shard);
       }
