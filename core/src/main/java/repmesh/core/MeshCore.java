@@ -828,8 +828,13 @@ public final class MeshCore {
     }
 
     @Override
-    public boolean needs(int log, long number) {
-      return number >= finality.mark(log).number() || storedLogs.lacks(log, number);
+    public long firstNeeded(int log, long number) {
+      long first =
+          Math.min(
+              certification.evidence().firstUnloaded(log, number), finality.mark(log).number());
+      return log == peers.self() || first <= number
+          ? number
+          : Math.min(first, storedLogs.firstLacking(log, number));
     }
 
     @Override

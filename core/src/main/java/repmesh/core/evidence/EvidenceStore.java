@@ -181,7 +181,12 @@ public final class EvidenceStore {
 
   /** Whether {@link #load} has brought that page's verdicts and confirmations. */
   public boolean hasLoaded(int reporter, long number) {
-    return loader.has(reporter, number);
+    return firstUnloaded(reporter, number) > number;
+  }
+
+  /** That page, or if it was loaded, a later one up to which all were. */
+  public long firstUnloaded(int reporter, long number) {
+    return loader.firstMissing(reporter, number);
   }
 
   /** For a store that is never saved. */

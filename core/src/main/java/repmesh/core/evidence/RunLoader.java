@@ -37,14 +37,45 @@ final class RunLoader {
     }
   }
 
+  /** One reporter's pages that were loaded. */
+  private static final class Stretches {
+    /** The first page of each, and its last. */
+    final NavigableMap<Long, long[]> byFirst = new TreeMap<>();
+
+    /** The last page of the highest, where most questions end. */
+    long[] top = {-1};
+
+    long firstMissing(long number) {
+      Map.Entry<Long, long[]> below = number > top[0] ? null : byFirst.floorEntry(number);
+      return below == null ? number : Math.max(number, below.getValue()[0] + 1);
+    }
+
+    /** False if another file had it too. */
+    boolean add(long number) {
+      if (number == top[0] + 1 && !byFirst.isEmpty()) {
+        top[0] = number;
+        return true;
+      }
+      Map.Entry<Long, long[]> below = byFirst.floorEntry(number);
+      if (below == null || below.getValue()[0] < number - 1) {
+        long[] last = {number};
+        byFirst.put(number, last);
+        top = number > top[0] ? last : top;
+      } else if (below.getValue()[0] == number - 1) {
+        below.getValue()[0] = number;
+      } else {
+        return false;
+      }
+      return true;
+    }
+  }
+
   private final PageTable pages;
   private final Sealer sealer;
   private final Retention retention;
   private final Worker worker;
 
-  /** By reporter, the first page of each stretch that was loaded, and its last. */
-  private final Int2ObjectMap<NavigableMap<Long, long[]>> loaded = new Int2ObjectOpenHashMap<>();
-
+  private final Int2ObjectMap<Stretches> loaded = new Int2ObjectOpenHashMap<>();
   private final Run merged = new Run();
 
   RunLoader(PageTable pages, Sealer sealer, Retention retention, Worker worker) {
@@ -54,10 +85,10 @@ final class RunLoader {
     this.retention = retention;
   }
 
-  boolean has(int reporter, long number) {
-    NavigableMap<Long, long[]> stretches = loaded.get(reporter);
-    Map.Entry<Long, long[]> below = stretches == null ? null : stretches.floorEntry(number);
-    return below != null && below.getValue()[0] >= number;
+  /** That page if it was not loaded, or else a later one. All before that were. */
+  long firstMissing(int reporter, long number) {
+    Stretches stretches = loaded.get(reporter);
+    return stretches == null ? number : stretches.firstMissing(number);
   }
 
   /** Returns the writer of the next files. */
@@ -129,7 +160,7 @@ final class RunLoader {
         format.keyOf(),
         true,
         (reporter, number, stampMillis, verdicts, entries, isKept) -> {
-          if (isKept && add(reporter, number)) {
+          if (isKept && loaded.computeIfAbsent(reporter, _ -> new Stretches()).add(number)) {
             newestMillis[0] = Math.max(newestMillis[0], stampMillis);
             retention.add(reporter, stampMillis, verdicts);
             if (!entries.isEmpty()) {
@@ -138,19 +169,5 @@ final class RunLoader {
           }
         });
     return newestMillis[0];
-  }
-
-  /** False if another file had it too. */
-  private boolean add(int reporter, long number) {
-    NavigableMap<Long, long[]> stretches = loaded.computeIfAbsent(reporter, _ -> new TreeMap<>());
-    Map.Entry<Long, long[]> below = stretches.floorEntry(number);
-    if (below == null || below.getValue()[0] < number - 1) {
-      stretches.put(number, new long[] {number});
-    } else if (below.getValue()[0] == number - 1) {
-      below.getValue()[0] = number;
-    } else {
-      return false;
-    }
-    return true;
   }
 }

@@ -46,9 +46,11 @@ public final class Gossip {
       return false;
     }
 
-    /** Whether it must still be told that such a page is {@link #spooled}. */
-    default boolean needs(int log, long number) {
-      return false;
+    /**
+     * It has loaded the pages from that one until this, and need not be told that they are spooled.
+     */
+    default long firstNeeded(int log, long number) {
+      return number;
     }
 
     /**

@@ -41,6 +41,9 @@ final class PassedPages {
   /** The one that has grown last comes last. */
   private final Int2ObjectMap<List<Stretch>> open = new Int2ObjectOpenHashMap<>();
 
+  /** By log, a page that the listener does not need, and the next that it may. */
+  private final Int2ObjectMap<long[]> needless = new Int2ObjectOpenHashMap<>();
+
   private long count;
 
   PassedPages(HeardLogs logs, Gossip.Listener listener, Consumer<byte[]> hear) {
@@ -60,8 +63,7 @@ final class PassedPages {
     if (page != null && logs.followsPages(page.reporter())) {
       int log = page.reporter();
       boolean isExpired = page.stampMillis() < logs.sinceMillis(log);
-      if (isExpired
-          || (listener.hasLoaded(log, page.number()) && !listener.needs(log, page.number()))) {
+      if (isExpired || isNeedless(log, page.number())) {
         List<Stretch> stretches = open.computeIfAbsent(log, _ -> new ArrayList<>());
         if (extend(stretches, page.number(), isExpired, record)) {
           count++;
@@ -85,6 +87,16 @@ final class PassedPages {
     return open.isEmpty();
   }
 
+  /** The listener is asked once for each stretch, since it may have to look at the disk. */
+  private boolean isNeedless(int log, long number) {
+    long[] span = needless.computeIfAbsent(log, _ -> new long[2]);
+    if (number < span[0] || number >= span[1]) {
+      span[0] = number;
+      span[1] = listener.firstNeeded(log, number);
+    }
+    return number < span[1];
+  }
+
   private static boolean extend(
       List<Stretch> stretches, long number, boolean isExpired, byte[] record) {
     for (int i = stretches.size() - 1; i >= 0; i--) {
@@ -98,7 +110,9 @@ final class PassedPages {
           stretch.first = number;
           stretch.firstRecord = record;
         }
-        stretches.add(stretches.remove(i));
+        if (i < stretches.size() - 1) {
+          stretches.add(stretches.remove(i));
+        }
         return true;
       }
     }

@@ -28,6 +28,7 @@ final class FileSpool implements Spool, AutoCloseable {
   private static final Logbook LOG = Logbook.of(FileSpool.class);
   private static final int MOST_WAITING_BYTES = 64 << 20;
   private static final int READ_AHEAD_BYTES = 48 << 20;
+  private static final int BATCH_BYTES = 256 << 10;
 
   /** The horizon can stand still for days. Beyond either of these old segments go, if they may. */
   private static final int MOST_SEGMENTS = 128;
@@ -36,6 +37,11 @@ final class FileSpool implements Spool, AutoCloseable {
 
   /** A page counts as just heard until so many others have been. */
   private static final int JUST_HEARD = 256;
+
+  private static final class Batch {
+    final Queue<byte[]> records = new ArrayDeque<>();
+    int bytes;
+  }
 
   private final SpoolFiles files;
   private final SpoolIndex index = new SpoolIndex();
@@ -52,7 +58,11 @@ final class FileSpool implements Spool, AutoCloseable {
   private final long mostRecentBytes;
   private long recentBytes;
 
-  private final Queue<byte[]> readAhead = new ConcurrentLinkedQueue<>();
+  /** Records are handed over in batches, since a start passes over millions. */
+  private final Queue<Batch> readAhead = new ConcurrentLinkedQueue<>();
+
+  private Batch reading = new Batch();
+  private Batch taking = new Batch();
   private final Semaphore roomAhead = new Semaphore(READ_AHEAD_BYTES);
   private volatile boolean isReading;
 
@@ -117,16 +127,16 @@ final class FileSpool implements Spool, AutoCloseable {
 
   @Override
   public byte @Nullable [] nextOfEarlierRuns() {
-    byte[] record = readAhead.poll();
-    if (record != null) {
-      roomAhead.release(roomFor(record));
+    if (taking.records.isEmpty() && !readAhead.isEmpty()) {
+      taking = readAhead.remove();
+      roomAhead.release(taking.bytes);
     }
-    return record;
+    return taking.records.poll();
   }
 
   @Override
   public boolean hasMoreOfEarlierRuns() {
-    return isReading || !readAhead.isEmpty();
+    return isReading || !readAhead.isEmpty() || !taking.records.isEmpty();
   }
 
   @Override
@@ -323,9 +333,12 @@ final class FileSpool implements Spool, AutoCloseable {
             }
             SpoolRecord record = SpoolRecord.found(segment, item.label(), offset);
             if (record != null && record.kind != Kind.KEPT) {
-              roomAhead.acquireUninterruptibly(roomFor(item.content()));
               index.put(record);
-              readAhead.add(item.content());
+              reading.records.add(item.content());
+              reading.bytes = Math.min(READ_AHEAD_BYTES, reading.bytes + item.content().length);
+              if (reading.bytes >= BATCH_BYTES) {
+                handOver();
+              }
             }
           });
     } catch (InterruptedIOException _) {
@@ -333,13 +346,18 @@ final class FileSpool implements Spool, AutoCloseable {
     } catch (IOException e) {
       warnUnread(files.pathOf(segment), e);
     }
+    handOver();
+  }
+
+  private void handOver() {
+    if (!reading.records.isEmpty() && !isClosed) {
+      roomAhead.acquireUninterruptibly(reading.bytes);
+      readAhead.add(reading);
+      reading = new Batch();
+    }
   }
 
   private static void warnUnread(Path path, IOException cause) {
     LOG.warn("cannot read {} ({}), so its pages are fetched again", path, cause.getMessage());
-  }
-
-  private static int roomFor(byte[] record) {
-    return Math.min(record.length, READ_AHEAD_BYTES);
   }
 }

@@ -219,9 +219,9 @@ public final class StoredLogs {
     return repair.isShort(self);
   }
 
-  /** Whether it should hold that page, and does not. */
-  public boolean lacks(int log, long number) {
-    return wholeLogs.contains(log) && pages.shelf().ceiling(log, number) != number;
+  /** The first page from that one on that it should hold, and does not. */
+  public long firstLacking(int log, long number) {
+    return wholeLogs.contains(log) ? pages.shelf().firstMissing(log, number) : Long.MAX_VALUE;
   }
 
   /** A page that gossip has checked. */
