@@ -18,6 +18,8 @@ import repmesh.core.explain.Explanation;
 import repmesh.core.explain.Inquiries;
 import repmesh.core.explain.Question;
 import repmesh.core.gossip.Gossip;
+import repmesh.core.gossip.GossipMessage;
+import repmesh.core.gossip.Item;
 import repmesh.core.guest.GuestPlaces;
 import repmesh.core.handover.Handover;
 import repmesh.core.host.Diagnostics;
@@ -161,7 +163,10 @@ public final class MeshCore {
     SavedMembership saved = SavedMembership.load(machine, roster, invitation);
     int self = saved.directory().placeOf(machine.signer().key()).number();
     peers = new Peers(self, links, machine.clock(), diagnostics);
-    signatures = new Signatures(roster.roster().meshId(), machine.signer(), machine.verifier());
+    var runKeys = new RunKeys(machine.tagging(), machine.clock(), machine.random());
+    signatures =
+        new Signatures(roster.roster().meshId(), machine.signer(), machine.verifier())
+            .withRunKey(machine.signer().newRunSigner(machine.random()), runKeys.agreement());
     // Secret, and the same after each start.
     byte[] secret =
         machine.signer().sign(Domain.SAMPLE.message(signatures.mesh(), out -> out.text("index")));
@@ -196,7 +201,7 @@ public final class MeshCore {
             new Heard());
 
     pace = new PagePace(gossip::ownLagMillis);
-    router = new Router(machine, peers, membership, clock, gossip, diagnostics);
+    router = new Router(machine, peers, membership, clock, gossip, runKeys, diagnostics);
     guestPlaces = new GuestPlaces(machine, peers, membership, router);
     finality =
         new Finality(machine, peers, signatures, membership, clock, pages, gossip, diagnostics);
@@ -628,13 +633,16 @@ public final class MeshCore {
     return router.keys();
   }
 
+  /** For the lab's liars: all of a bundle that this node can open. */
+  public List<Item> itemsOf(GossipMessage.Relay relay) {
+    return gossip.itemsOf(relay);
+  }
+
   private Sections sectionsToSign() {
     signedUptimeMillis = clock.uptimeMillis();
     Sections sections = sections();
     listener.voted();
-    return sections
-        .with(Sections.Tag.CEILING, ceilings.ceilingSection())
-        .with(Sections.Tag.RUN_KEY, router.keys().section());
+    return sections.with(Sections.Tag.CEILING, ceilings.ceilingSection());
   }
 
   private void tick() {

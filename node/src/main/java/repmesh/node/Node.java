@@ -33,7 +33,6 @@ import repmesh.node.config.RosterRules;
 import repmesh.node.config.SideFile;
 import repmesh.node.config.SideStorage;
 import repmesh.node.crypto.Ed25519;
-import repmesh.node.crypto.LookaheadVerifier;
 import repmesh.node.enforce.Enforcement;
 import repmesh.node.history.DecisionHistory;
 import repmesh.node.monitor.SensorTable;
@@ -68,8 +67,7 @@ public final class Node implements AutoCloseable {
   private Node(Config config, Tap tap) throws IOException {
     stops.push(thread::close);
     try {
-      Verifier verifier =
-          new LookaheadVerifier(Ed25519.verifier(), ThreadWorker.spareThreads("verify", 3));
+      Verifier verifier = Ed25519.verifier();
       var own = Credentials.read(config, verifier);
       // Before the disk is opened, and so perhaps renamed.
       var _ = config.under(own.roster().roster());

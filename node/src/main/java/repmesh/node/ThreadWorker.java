@@ -15,20 +15,20 @@ public final class ThreadWorker implements Worker {
   private static final int TASKS_PER_WAKE = 32;
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-  private final Executor thread = spareThreads("worker", 1);
+  private final Executor thread = spareThread();
   private int submitted;
   private @Nullable Throwable failure;
 
-  /** For work that its caller would else do. They keep only the newest tasks, and end when idle. */
-  static Executor spareThreads(String name, int count) {
+  /** It keeps only the newest task, and ends when idle. */
+  private static Executor spareThread() {
     var pool =
         new ThreadPoolExecutor(
-            count,
-            count,
+            1,
+            1,
             10,
             TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(count),
-            Thread.ofPlatform().daemon().name(name).factory(),
+            new ArrayBlockingQueue<>(1),
+            Thread.ofPlatform().daemon().name("worker").factory(),
             new ThreadPoolExecutor.DiscardOldestPolicy());
     pool.allowCoreThreadTimeOut(true);
     return pool;

@@ -92,6 +92,12 @@ public final class ByteReader {
     return (long) LONGS.get(bytes, at - Long.BYTES);
   }
 
+  /** The byte that comes after so many. */
+  public int peek(int skipped) {
+    require(skipped < remaining(), "cut short");
+    return bytes[at + skipped] & 0xff;
+  }
+
   /** What {@link #fixed64} would read. */
   public long peek64() {
     require(remaining() >= Long.BYTES, "cut short");

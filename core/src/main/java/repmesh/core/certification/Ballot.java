@@ -25,7 +25,7 @@ final class Ballot {
   private static final int MAX_HEARTBEATS_PER_SEAT = 4;
   private static final int MOST_USUAL_SUPPORTS = 8;
 
-  private static final int SIGNED_HEAD_BYTES = 128;
+  private static final int SIGNED_HEAD_BYTES = 64;
 
   private static final class Count {
     private static final List<Backing> ALL = List.of(Backing.values());
@@ -286,7 +286,9 @@ final class Ballot {
   }
 
   static int bytesOf(Heartbeat heartbeat) {
-    return SIGNED_HEAD_BYTES + heartbeat.sections().bytes().length;
+    return SIGNED_HEAD_BYTES
+        + heartbeat.signed().signatureBytes()
+        + heartbeat.sections().bytes().length;
   }
 
   private static int bytesOf(List<Voucher> vouchers) {

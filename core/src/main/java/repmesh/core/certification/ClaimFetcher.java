@@ -16,7 +16,6 @@ import repmesh.core.host.Peers;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Heartbeat;
-import repmesh.core.log.SignedHead;
 import repmesh.core.membership.Membership;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -280,14 +279,6 @@ final class ClaimFetcher {
   }
 
   private void onCertificate(int peer, ClaimMessage.Certificate certificate) {
-    SignedHead.checkingAhead(
-        () -> certificate.heartbeats().stream().map(Heartbeat::signed),
-        membership.directory(),
-        signatures,
-        () -> take(peer, certificate));
-  }
-
-  private void take(int peer, ClaimMessage.Certificate certificate) {
     if (ballots.take(certificate, heartbeat -> isGenuine(heartbeat, peer))) {
       if (clock.isKnown()) {
         ballots.open(certificate.claim()).raise(clock.nowMillis());

@@ -5,8 +5,10 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Diagnostics;
@@ -79,6 +81,7 @@ public final class Gossip {
   private final HeardLogs logs;
   private final Holdings holdings;
   private final ItemIntake intake;
+  private final CompactItems compactItems;
   private final PassedPages passed;
   private final Routes routes;
   private final Relayer relayer;
@@ -126,7 +129,8 @@ public final class Gossip {
     intake = new ItemIntake(peers, signatures, membership, clock, holdings, diagnostics, listener);
     passed = new PassedPages(logs, listener, this::hearSaved);
     routes = new Routes(peers, membership::directory, logs::mayBeLive, random);
-    relayer = new Relayer(peers, membership, routes, holdings, intake, listener);
+    compactItems = new CompactItems(peers, signatures, membership, clock, logs, diagnostics);
+    relayer = new Relayer(peers, membership, routes, holdings, intake, compactItems, listener);
     partners = new Partners(peers, membership, clock, logs, patience, random);
     var holders = new LikelyHolders(peers, membership, routes, logs, random);
     awaited = new AwaitedPages(logs, membership, clock, rules.spanMillis());
@@ -173,7 +177,7 @@ public final class Gossip {
     if (sections == null) {
       intake.take(page.reporter(), Item.of(page, null), ItemIntake.Source.CHECKED);
     } else {
-      relayer.hear(page.reporter(), Item.of(page, sections), ItemIntake.Source.CHECKED);
+      relayer.hearFromAuthor(Item.of(page, sections));
     }
   }
 
@@ -185,6 +189,12 @@ public final class Gossip {
   /** The stamp of the reporter's newest heartbeat, or NEVER. Quick enough to ask of every seat. */
   public long newestMillis(int reporter) {
     return logs.newestMillis(reporter);
+  }
+
+  /** All of a bundle that this node can open. It hears none of it. */
+  public List<Item> itemsOf(GossipMessage.Relay relay) {
+    Stream<Item> opened = relay.compact().stream().map(compactItems::open).filter(Objects::nonNull);
+    return Stream.concat(relay.items().stream(), opened).toList();
   }
 
   public @Nullable Heartbeat newest(int reporter) {
@@ -322,7 +332,6 @@ public final class Gossip {
   }
 
   public void tick() {
-    relayer.hearReceived();
     routes.tick(clock.uptimeMillis());
     if (!clock.isKnown()) {
       return;
@@ -348,7 +357,6 @@ public final class Gossip {
 
   /** Sends what has gathered, and returns the uptime at which to call again at the latest. */
   public long poll() {
-    relayer.hearReceived();
     long dueMillis = relayer.poll(clock.uptimeMillis());
     // Live frames go first, but for one step in each tick.
     return peers.backlogMillis() <= Timing.TICK_MILLIS && replay()

@@ -4,6 +4,8 @@ import java.util.List;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.log.Page;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Signer;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.MessageType;
 
@@ -13,16 +15,36 @@ public sealed interface GossipMessage extends Message {
   int MAX_ITEMS = 1_024;
 
   /** From an author to its witnesses, or from a witness to its cell. An empty one only dials. */
-  record Relay(List<Item> items) implements GossipMessage {
+  record Relay(List<Item> items, List<CompactItem> compact) implements GossipMessage {
     public static final Relay EMPTY = new Relay(List.of());
 
+    public Relay(List<Item> items) {
+      this(items, List.of());
+    }
+
     public static Relay read(ByteReader in) {
-      return new Relay(Item.readAll(in, MAX_ITEMS));
+      List<Item> items = Item.readAll(in, MAX_ITEMS);
+      return new Relay(
+          items,
+          in.remaining() == 0 ? List.of() : CompactItem.readAll(in, MAX_ITEMS - items.size()));
     }
 
     @Override
     public void write(ByteWriter out) {
       Item.writeAll(items, out);
+      CompactItem.writeAll(compact, out);
+    }
+  }
+
+  /** Asks a witness to relay those reporters' newest heartbeats again, whole. */
+  record AskRunKeys(List<Integer> reporters) implements GossipMessage {
+    static AskRunKeys read(ByteReader in) {
+      return new AskRunKeys(in.list(MAX_ITEMS, Reporter::readNumber));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.list(reporters, (reporter, to) -> to.number(reporter));
     }
   }
 
@@ -110,8 +132,13 @@ public sealed interface GossipMessage extends Message {
   record Refilled(long nonce, List<Page> pages) implements GossipMessage {
     static final int FULL_BYTES = 128 << 10;
 
+    /** What a page counts for. A run key's signature is longer than another, but no more work. */
+    static int bytesOf(Page page) {
+      return Item.wireBytes(page) - page.signed().signatureBytes() + Signer.SIGNATURE_BYTES;
+    }
+
     boolean isFull() {
-      return pages.stream().mapToLong(Item::wireBytes).sum() >= FULL_BYTES;
+      return pages.stream().mapToLong(Refilled::bytesOf).sum() >= FULL_BYTES;
     }
 
     public static Refilled read(ByteReader in) {
@@ -129,6 +156,7 @@ public sealed interface GossipMessage extends Message {
   default MessageType type() {
     return switch (this) {
       case Relay _ -> MessageType.RELAY;
+      case AskRunKeys _ -> MessageType.ASK_RUN_KEYS;
       case Sweep _ -> MessageType.SWEEP;
       case Offer _ -> MessageType.OFFER;
       case Pull _ -> MessageType.PULL;

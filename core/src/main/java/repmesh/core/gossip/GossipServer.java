@@ -126,14 +126,16 @@ final class GossipServer {
       Page page = holdings.highestIn(gap);
       if (page != null) {
         pages.add(page);
-        bytes += Item.wireBytes(page);
+        bytes += GossipMessage.Refilled.bytesOf(page);
         if (page.number() > gap.first()
             && page.header().previousStampMillis() >= ask.sinceMillis()) {
           open.add(new PageGap(gap.reporter(), gap.first(), page.number() - 1));
         }
       }
     }
-    peers.charge(peer, bytes + (long) SEEK_BYTES * ask.gaps().size());
+    peers.charge(
+        peer,
+        pages.stream().mapToLong(Item::wireBytes).sum() + (long) SEEK_BYTES * ask.gaps().size());
     // A short answer says that there is no more. Without the nonce it is no answer, only pages.
     boolean mayHaveMore = bytes < GossipMessage.Refilled.FULL_BYTES && holdings.mayHidePages();
     peers.send(peer, new GossipMessage.Refilled(mayHaveMore ? ~ask.nonce() : ask.nonce(), pages));

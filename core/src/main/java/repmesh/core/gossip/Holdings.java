@@ -27,9 +27,8 @@ record Holdings(
 
   /** Takes a page that has just been heard, and tells whether the spool had room for it. */
   boolean add(Page page, MeshClock clock) {
-    byte[] record = saved.recordOf(page);
-    cache.add(page, record, clock.uptimeMillis());
-    return saved.add(page, record, clock.nowMillis());
+    cache.add(page, clock.uptimeMillis());
+    return saved.add(page, saved.recordOf(page), clock.nowMillis());
   }
 
   /** The signed head of a heard page, if it is still in memory. */

@@ -12,8 +12,10 @@ import repmesh.core.log.SignedHead;
 
 /** What one signature covers: a page, a heartbeat, both, or only the head that they name. */
 public record Item(SignedHead signed, @Nullable Page page, @Nullable Sections sections) {
-  /** About what a head and its signature take on the wire, and a header as much again. */
-  private static final int HEAD_BYTES = 120;
+  /** About what a head takes on the wire without its signature, and a page without its content. */
+  private static final int HEAD_BYTES = 56;
+
+  private static final int PAGE_BYTES = 296;
 
   public static Item of(Heartbeat heartbeat) {
     return new Item(heartbeat.signed(), null, heartbeat.sections());
@@ -28,11 +30,11 @@ public record Item(SignedHead signed, @Nullable Page page, @Nullable Sections se
   }
 
   static int wireBytes(Page page) {
-    return 3 * HEAD_BYTES + page.content().length;
+    return PAGE_BYTES + page.signed().signatureBytes() + page.content().length;
   }
 
   int wireBytes() {
-    return (page == null ? HEAD_BYTES : wireBytes(page))
+    return (page == null ? HEAD_BYTES + signed.signatureBytes() : wireBytes(page))
         + (sections == null ? 0 : sections.bytes().length);
   }
 

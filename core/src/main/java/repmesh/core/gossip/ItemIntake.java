@@ -1,10 +1,6 @@
 package repmesh.core.gossip;
 
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
@@ -36,6 +32,10 @@ final class ItemIntake {
     /** Signed by this node, or checked already as it came from its author. */
     CHECKED,
     RELAYED,
+    /**
+     * Relayed in compact form, and so checked as it was opened. Its own bytes have paid for that.
+     */
+    OPENED,
     /** Asked for, so it is not on its way to anyone else. */
     FETCHED,
     /** Final, and named by the page after it. Its signature is not checked, and it is no news. */
@@ -119,7 +119,7 @@ final class ItemIntake {
     ItemRef.Sort sort = sortOf(isNewPage, heartbeat != null);
     if (sort != null) {
       holdings.feed().add(sort, signed, source != Source.FETCHED, clock.uptimeMillis());
-      if (source != Source.CHECKED) {
+      if (source == Source.RELAYED || source == Source.FETCHED) {
         peers.refund(peer, item.wireBytes() + Peers.SIGNATURE_BYTES);
       }
       diagnostics.count(source == Source.FETCHED ? "pages_pulled" : "pages_relayed");
@@ -129,42 +129,16 @@ final class ItemIntake {
 
   /** Takes the answer to a refill, in which each log's pages go down. */
   void takeRefilled(int peer, List<Page> pages) {
-    var bySettled =
-        pages.stream()
-            .collect(
-                Collectors.partitioningBy(it -> listener.isSettled(it.reporter(), it.number())));
-    forEach(
-        bySettled.getOrDefault(false, List.of()).stream().map(page -> Item.of(page, null)).toList(),
-        item -> take(peer, item, Source.FETCHED));
-    for (Page page : bySettled.getOrDefault(true, List.of())) {
-      boolean isChained = logs.of(page.reporter()).runs().beginsAfter(page);
+    for (Page page : pages) {
+      boolean isChained =
+          listener.isSettled(page.reporter(), page.number())
+              && logs.of(page.reporter()).runs().beginsAfter(page);
       take(peer, Item.of(page, null), isChained ? Source.CHAINED : Source.FETCHED);
     }
   }
 
   boolean isAhead(SignedHead signed) {
     return signed.stampMillis() > clock.nowMillis() + MOST_AHEAD_MILLIS;
-  }
-
-  /** Visits a frame's items, while the signatures of those that look new may be checked ahead. */
-  void forEach(List<Item> items, Consumer<Item> taker) {
-    checkingAhead(items::stream, () -> items.forEach(taker));
-  }
-
-  void checkingAhead(Supplier<Stream<Item>> items, Runnable work) {
-    SignedHead.checkingAhead(
-        () -> items.get().filter(this::looksNew).map(Item::signed),
-        membership.directory(),
-        signatures,
-        work);
-  }
-
-  private boolean looksNew(Item item) {
-    HeardLog log = logs.of(item.reporter());
-    return logs.followsHeartbeats(item.reporter())
-        && !item.signed().isLegacy()
-        && (item.signed().stampMillis() > log.newestMillis()
-            || (item.page() != null && !log.runs().has(item.signed().head().number())));
   }
 
   /** Nonsense is its author's doing, and counts as no entries at every node alike. */

@@ -48,17 +48,17 @@ final class PageCache {
     return bytes() < FULL_BYTES || keptOf(reporter).bytes() < BUSY_BYTES / logs.size();
   }
 
-  /** {@code record} begins with the page. */
-  void add(Page page, byte[] record, long uptimeMillis) {
-    byte[] head = ByteWriter.encode(page.signed()::write);
-    long position = encoded.add(head);
-    encoded.add(record);
+  void add(Page page, long uptimeMillis) {
+    var out = new ByteWriter(Item.wireBytes(page));
+    page.signed().write(out);
+    int headLength = out.size();
+    Page.writeBody(page.header(), page.content(), out);
+    long position = encoded.add(out.toBytes());
     if (moments.isEmpty() || moments.getLast().uptimeMillis < uptimeMillis) {
       moments.add(new Moment(uptimeMillis, position));
     }
     PagesByNumber log = logs.computeIfAbsent(page.reporter(), _ -> new PagesByNumber());
-    int length = head.length + record.length;
-    newest = log.add(page.number(), position, head.length, length, firstKept) ? page : null;
+    newest = log.add(page.number(), position, headLength, out.size(), firstKept) ? page : null;
   }
 
   @Nullable Page get(int reporter, long number) {
@@ -90,9 +90,9 @@ final class PageCache {
     if (place < 0) {
       return null;
     }
-    int head = log.headLength(place);
-    return Page.read(
-        new ByteReader(encoded.copy(log.position(place) + head, log.length(place) - head)));
+    var in = new ByteReader(encoded.copy(log.position(place), log.length(place)));
+    SignedHead signed = SignedHead.read(in);
+    return Page.readBody(in, _ -> signed);
   }
 
   void expire(long uptimeMillis) {

@@ -368,7 +368,8 @@ final class Refill {
         .filter(page -> logs.of(page.reporter()).runs().has(page.number()))
         .forEach(useful::add);
     boolean isFull =
-        useful.stream().mapToLong(Item::wireBytes).sum() >= GossipMessage.Refilled.FULL_BYTES;
+        useful.stream().mapToLong(GossipMessage.Refilled::bytesOf).sum()
+            >= GossipMessage.Refilled.FULL_BYTES;
     IntSet served = IntOpenHashSet.toSet(useful.stream().mapToInt(Page::reporter));
     boolean isPrompt = !patience.isLate(question.askedMillis);
     close(

@@ -5,9 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
 import repmesh.core.bytes.ByteWriter;
-import repmesh.core.bytes.MalformedException;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Heartbeat;
@@ -20,22 +18,18 @@ import repmesh.core.wire.MessageType;
 final class Relayer {
   private static final int BUNDLE_BYTES = 256 << 10;
 
-  private static final int BUNDLES_TOGETHER = 96;
-  private static final int SMALL_BUNDLE_ITEMS = 24;
-
-  private record Received(int peer, List<Item> items) {}
-
   private final Peers peers;
   private final Membership membership;
   private final Routes routes;
   private final Holdings holdings;
   private final ItemIntake intake;
+  private final CompactItems compactItems;
   private final Gossip.Listener listener;
   private final RelayLinks links;
   private final Int2LongMap relayedPage = new Int2LongOpenHashMap();
   private final Int2LongMap relayedMillis = new Int2LongOpenHashMap();
   private final List<Item> bundle = new ArrayList<>();
-  private final List<Received> received = new ArrayList<>();
+  private final List<CompactItem> compactBundle = new ArrayList<>();
   private int bundleBytes;
   private long dueMillis;
 
@@ -45,6 +39,7 @@ final class Relayer {
       Routes routes,
       Holdings holdings,
       ItemIntake intake,
+      CompactItems compactItems,
       Gossip.Listener listener) {
     this.listener = listener;
     this.peers = peers;
@@ -52,6 +47,7 @@ final class Relayer {
     this.routes = routes;
     this.holdings = holdings;
     this.intake = intake;
+    this.compactItems = compactItems;
     links = new RelayLinks(peers);
     peers.on(MessageType.RELAY, GossipMessage.Relay::read, this::onRelay);
   }
@@ -60,55 +56,32 @@ final class Relayer {
     return links;
   }
 
-  /**
-   * Bundles that come together are heard together, so that more signatures are checked ahead. A
-   * link pays for the time that its frame takes with its place in line, so no frame does another
-   * link's work.
-   */
   private void onRelay(int peer, GossipMessage.Relay relay) {
-    received.add(
-        new Received(peer, holdings.logs().skipsAhead() ? unskipped(peer, relay) : relay.items()));
-    if (peers.backlogMillis() == 0
-        || received.size() == BUNDLES_TOGETHER
-        || relay.items().size() > SMALL_BUNDLE_ITEMS) {
-      hearReceived(each -> each.peer == peer);
+    for (Item item : relay.items()) {
+      if (!skips(peer, item.reporter(), item.signed().stampMillis(), item.wireBytes())) {
+        hear(peer, item, ItemIntake.Source.RELAYED, item.wireBytes());
+      }
     }
+    for (CompactItem compact : relay.compact()) {
+      int bytes = compact.wireBytes();
+      Item item =
+          skips(peer, compact.reporter(), compact.stampMillis(), bytes)
+              ? null
+              : compactItems.openOrWant(compact);
+      if (item != null && hear(peer, item, ItemIntake.Source.OPENED, bytes)) {
+        peers.refund(peer, bytes);
+      }
+    }
+    compactItems.askForWanted(peer);
   }
 
   /** What comes from its author is owed to the cell. */
-  private List<Item> unskipped(int peer, GossipMessage.Relay relay) {
-    var wanted = new ArrayList<Item>();
-    for (Item item : relay.items()) {
-      if (item.reporter() != peer
-          && holdings.logs().skips(item.reporter(), item.signed().stampMillis())) {
-        links.broughtNews(peer, item.wireBytes());
-      } else {
-        wanted.add(item);
-      }
+  private boolean skips(int peer, int author, long stampMillis, int bytes) {
+    boolean skips = author != peer && holdings.logs().skips(author, stampMillis);
+    if (skips) {
+      links.broughtNews(peer, bytes);
     }
-    return wanted;
-  }
-
-  /** Comes before the core concludes anything from the frames that it has been given. */
-  void hearReceived() {
-    if (!received.isEmpty()) {
-      hearReceived(_ -> true);
-    }
-  }
-
-  private void hearReceived(Predicate<Received> such) {
-    List<Received> all = received.stream().filter(such).toList();
-    received.removeIf(such);
-    intake.checkingAhead(
-        () -> all.stream().flatMap(each -> each.items.stream()), () -> all.forEach(this::hearAll));
-  }
-
-  private void hearAll(Received bundle) {
-    try {
-      bundle.items.forEach(item -> hear(bundle.peer, item, ItemIntake.Source.RELAYED));
-    } catch (MalformedException _) {
-      peers.penalize(bundle.peer);
-    }
+    return skips;
   }
 
   /** Hears an item of this node's own, and sends it on its first hop. */
@@ -119,12 +92,17 @@ final class Relayer {
     }
   }
 
-  void hear(int peer, Item item, ItemIntake.Source source) {
+  void hearFromAuthor(Item item) {
+    hear(item.reporter(), item, ItemIntake.Source.CHECKED, item.wireBytes());
+  }
+
+  /** Tells whether it was new. */
+  private boolean hear(int peer, Item item, ItemIntake.Source source, int bytes) {
     boolean isNew = intake.take(peer, item, source);
     // Or any peer could pose as a slow relay, for which a node that is behind would wait.
     if ((peer == item.reporter() || routes.isSeatOfOwnCell(peer))
         && holdings.logs().relayed(item.reporter(), item.signed().stampMillis())) {
-      links.broughtNews(peer, item.wireBytes());
+      links.broughtNews(peer, bytes);
     }
     Page page = item.page();
     if (page != null && peer != item.reporter() && routes.isSeatOfOwnCell(peer)) {
@@ -134,12 +112,11 @@ final class Relayer {
         listener.relayed(heard);
       }
     }
-    if (peer != item.reporter() || (peer == peers.self() && !routes.isOwnWitness())) {
-      return;
-    }
-    if (isFirstRelay(item) || isNew) {
+    boolean isOwed = peer == item.reporter() && (peer != peers.self() || routes.isOwnWitness());
+    if (isOwed && (isFirstRelay(item) || isNew)) {
       enqueue(peer, item);
     }
+    return isNew;
   }
 
   void hurry() {
@@ -148,11 +125,11 @@ final class Relayer {
 
   /** The first item after a lull goes at once. Returns when to call again. */
   long poll(long uptimeMillis) {
-    if (!bundle.isEmpty() && uptimeMillis >= dueMillis) {
+    if (bundleBytes > 0 && uptimeMillis >= dueMillis) {
       flush();
       dueMillis = uptimeMillis + Timing.bundleMillis(membership.directory().roster().seatCount());
     }
-    return bundle.isEmpty() ? Long.MAX_VALUE : dueMillis;
+    return bundleBytes == 0 ? Long.MAX_VALUE : dueMillis;
   }
 
   /**
@@ -178,6 +155,9 @@ final class Relayer {
 
   /** Anyone may use this node as a stand-in, but then pays for every copy. */
   private void enqueue(int author, Item item) {
+    if (routes.cell().isEmpty()) {
+      return;
+    }
     if (!routes.actsFor(author)) {
       if (!peers.mayServe(author)) {
         return;
@@ -188,16 +168,23 @@ final class Relayer {
     boolean isOutdated =
         item.signed().stampMillis() != holdings.logs().of(item.reporter()).newestMillis();
     Item sent = page != null && item.sections() != null && isOutdated ? Item.of(page, null) : item;
-    bundle.add(sent);
+    CompactItem compact = compactItems.compact(sent);
+    if (compact == null) {
+      bundle.add(sent);
+    } else {
+      compactBundle.add(compact);
+    }
     bundleBytes += sent.wireBytes();
-    if (bundle.size() == GossipMessage.MAX_ITEMS || bundleBytes >= BUNDLE_BYTES) {
+    if (bundle.size() + compactBundle.size() == GossipMessage.MAX_ITEMS
+        || bundleBytes >= BUNDLE_BYTES) {
       flush();
     }
   }
 
   private void flush() {
-    peers.send(routes.cell(), new GossipMessage.Relay(bundle));
+    peers.send(routes.cell(), new GossipMessage.Relay(bundle, compactBundle));
     bundle.clear();
+    compactBundle.clear();
     bundleBytes = 0;
   }
 }

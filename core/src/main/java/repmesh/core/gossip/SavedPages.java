@@ -124,7 +124,7 @@ final class SavedPages {
   }
 
   private long tagOf(Page page) {
-    var out = new ByteWriter(256);
+    var out = new ByteWriter(256 + page.signed().signatureBytes());
     membership.directory().get(page.reporter()).key().write(out);
     page.signed().write(out);
     secret.write(out);

@@ -174,14 +174,12 @@ final class Sweeps {
   }
 
   private void onPulled(int peer, GossipMessage.Pulled pulled) {
-    intake.forEach(
-        pulled.items(),
-        item -> {
-          boolean wasSilent = holdings.logs().isSilent(item.reporter());
-          if (intake.take(peer, item, ItemIntake.Source.FETCHED) && item.sections() != null) {
-            partners.fetched(peer, item.reporter(), wasSilent);
-          }
-        });
+    for (Item item : pulled.items()) {
+      boolean wasSilent = holdings.logs().isSilent(item.reporter());
+      if (intake.take(peer, item, ItemIntake.Source.FETCHED) && item.sections() != null) {
+        partners.fetched(peer, item.reporter(), wasSilent);
+      }
+    }
     Partner partner = partners.find(peer);
     if (partner != null) {
       partner.wanted().answered(pulled.answered());

@@ -4,7 +4,6 @@ import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Signatures;
 import repmesh.core.roster.Reporter;
-import repmesh.core.roster.Signer;
 
 /** What a node signs, with each page and between pages: its log's head, the time, and its vote. */
 public record Heartbeat(SignedHead signed, Sections sections) {
@@ -29,12 +28,8 @@ public record Heartbeat(SignedHead signed, Sections sections) {
   public static Heartbeat read(ByteReader in, SectionsRun run) {
     Sections sections = run.read(in);
     return new Heartbeat(
-        new SignedHead(
-            Reporter.readNumber(in),
-            in.number(),
-            Head.read(in),
-            sections.hash(),
-            in.raw(Signer.SIGNATURE_BYTES)),
+        SignedHead.readSignature(
+            in, Reporter.readNumber(in), in.number(), Head.read(in), sections.hash()),
         sections);
   }
 
@@ -43,6 +38,6 @@ public record Heartbeat(SignedHead signed, Sections sections) {
     out.number(reporter());
     out.number(stampMillis());
     head().write(out);
-    out.raw(signed.signature());
+    signed.writeSignature(out);
   }
 }

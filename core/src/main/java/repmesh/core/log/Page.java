@@ -1,14 +1,15 @@
 package repmesh.core.log;
 
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.host.Signatures;
 import repmesh.core.legacy.LegacyPage;
 import repmesh.core.log.entry.Entry;
-import repmesh.core.roster.Signer;
 
 /**
  * A batch of a log's entries, as every node hears it. Its signature is that of the heartbeat that
@@ -38,6 +39,20 @@ public record Page(PageHeader header, byte[] content, SignedHead signed) {
   public static Page of(LegacyPage old) {
     return new Page(
         PageHeader.of(old.header()), ByteWriter.encode(old::write), SignedHead.of(old.seal()));
+  }
+
+  public static Page sign(
+      Signatures signatures, PageHeader header, byte[] content, Sections sections) {
+    return new Page(
+        header,
+        content,
+        SignedHead.sign(
+            signatures,
+            header.reporter(),
+            header.stampMillis(),
+            header.head(),
+            sections.hash(),
+            body(header, content)));
   }
 
   public static byte[] encode(List<Entry> entries) {
@@ -98,24 +113,37 @@ public record Page(PageHeader header, byte[] content, SignedHead signed) {
 
   /** If it comes with its heartbeat's sections, their hash is not written. */
   public static Page read(ByteReader in, @Nullable Sections sections) {
-    byte[] content = in.raw(in.upTo(PageHeader.MAX_ENTRIES * MAX_BYTES_PER_ENTRY));
-    if (content.length == 0) {
+    if (in.peek(0) == 0) {
+      in.skip(1);
       return of(LegacyPage.read(in));
     }
+    return readBody(
+        in,
+        header -> {
+          Hash sectionsHash = sections == null ? Hash.read(in) : sections.hash();
+          ByteReader.require(!sectionsHash.equals(PageHeader.LEGACY), "a page poses as an old one");
+          return SignedHead.readSignature(
+              in, header.reporter(), header.stampMillis(), header.head(), sectionsHash);
+        });
+  }
+
+  /** What a page is written as, up to the hash of its sections and its signature. */
+  public static byte[] body(PageHeader header, byte[] content) {
+    return ByteWriter.encode(out -> writeBody(header, content, out));
+  }
+
+  public static Page readBody(ByteReader in, Function<PageHeader, SignedHead> signed) {
+    byte[] content = in.raw(in.upTo(PageHeader.MAX_ENTRIES * MAX_BYTES_PER_ENTRY));
     PageHeader header = PageHeader.readWith(in, Hash.of(content));
     ByteReader.require(
-        content.length <= header.statedCount() * MAX_BYTES_PER_ENTRY,
-        "a page is too long for its entries");
-    var signed =
-        new SignedHead(
-            header.reporter(),
-            header.stampMillis(),
-            header.head(),
-            sections == null ? Hash.read(in) : sections.hash(),
-            in.raw(Signer.SIGNATURE_BYTES));
-    ByteReader.require(
-        !signed.sectionsHash().equals(PageHeader.LEGACY), "a page poses as an old one");
-    return new Page(header, content, signed);
+        content.length > 0 && content.length <= header.statedCount() * MAX_BYTES_PER_ENTRY,
+        "a page is too long for its entries, or empty");
+    return new Page(header, content, signed.apply(header));
+  }
+
+  public static void writeBody(PageHeader header, byte[] content, ByteWriter out) {
+    out.bytes(content);
+    header.writeWithoutEntriesHash(out);
   }
 
   public void write(ByteWriter out) {
@@ -128,11 +156,10 @@ public record Page(PageHeader header, byte[] content, SignedHead signed) {
       out.raw(content);
       return;
     }
-    out.bytes(content);
-    header.writeWithoutEntriesHash(out);
+    writeBody(header, content, out);
     if (sections == null) {
       signed.sectionsHash().write(out);
     }
-    out.raw(signed.signature());
+    signed.writeSignature(out);
   }
 }

@@ -26,8 +26,7 @@ public record Sections(byte[] bytes) {
     OUTCOMES(6),
     CEILING(11),
     CEILING_TIMES(12),
-    HANDOVER(14),
-    RUN_KEY(15);
+    HANDOVER(14);
 
     private final int number;
 

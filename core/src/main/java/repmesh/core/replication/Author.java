@@ -14,7 +14,6 @@ import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.EvidenceBudget;
-import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.Sections;
@@ -226,10 +225,9 @@ final class Author {
             Hash.of(content),
             StoredPage.hashOf(requests),
             new byte[0]);
-    var heartbeat = Heartbeat.sign(signatures, self, stampMillis, header.head(), sections.get());
-    var stored = new StoredPage(new Page(header, content, heartbeat.signed()), requests);
-    file.append(
-        List.of(stored), rounds.storedThrough(), () -> window.send(stored, heartbeat.sections()));
+    Sections said = sections.get();
+    var stored = new StoredPage(Page.sign(signatures, header, content, said), requests);
+    file.append(List.of(stored), rounds.storedThrough(), () -> window.send(stored, said));
   }
 
   private boolean joinsEarlierTry(Post post) {

@@ -4,10 +4,8 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.List;
 import repmesh.core.bytes.ByteReader;
-import repmesh.core.bytes.MalformedException;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Diagnostics;
@@ -19,7 +17,6 @@ import repmesh.core.log.ForkProof;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.Sections;
-import repmesh.core.log.SignedHead;
 import repmesh.core.log.StoredPage;
 import repmesh.core.membership.Membership;
 import repmesh.core.replication.finality.Finality;
@@ -41,10 +38,6 @@ final class Holder {
   /** Each volume is a file. An author may begin so many more than it could have filled. */
   private static final int VOLUMES_AT_ONCE = 4;
 
-  private static final int PAGES_TOGETHER = 96;
-
-  private record Received(int peer, Store message) {}
-
   private final Clock clock;
   private final Peers peers;
   private final Signatures signatures;
@@ -56,7 +49,6 @@ final class Holder {
   private final ReceiptQueue receipts;
   private final WantedPages wanted;
   private final Diagnostics diagnostics;
-  private final List<Received> received = new ArrayList<>();
 
   /** By this machine's uptime, since a liar chooses its stamps and can skip numbers. */
   private final Int2ObjectMap<Allowance.Usage> usage = new Int2ObjectOpenHashMap<>();
@@ -177,39 +169,8 @@ final class Holder {
     }
   }
 
-  /** Under a backlog pages are taken together, so that their signatures are checked ahead. */
   private void onStore(int peer, Store message) {
     peers.chargeSignatures(peer, 1);
-    if (peers.backlogMillis() > 0 && received.size() < PAGES_TOGETHER) {
-      received.add(new Received(peer, message));
-    } else {
-      take(peer, message);
-    }
-  }
-
-  /** Comes after each batch of frames. */
-  void takeReceived() {
-    if (received.isEmpty()) {
-      return;
-    }
-    List<Received> all = List.copyOf(received);
-    received.clear();
-    SignedHead.checkingAhead(
-        () -> all.stream().map(it -> it.message.stored().page().signed()),
-        membership.directory(),
-        signatures,
-        () -> all.forEach(this::takeOrPenalize));
-  }
-
-  private void takeOrPenalize(Received page) {
-    try {
-      take(page.peer, page.message);
-    } catch (MalformedException _) {
-      peers.penalize(page.peer);
-    }
-  }
-
-  private void take(int peer, Store message) {
     Page page = message.stored().page();
     Sections sections = message.sections();
     Directory directory = membership.directory();

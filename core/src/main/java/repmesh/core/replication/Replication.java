@@ -400,7 +400,6 @@ public final class Replication {
 
   /** Makes a page if one is due, and returns the uptime at which to call again at the latest. */
   public long poll() {
-    holder.takeReceived();
     rounds.poll();
     window.poll();
     if (recovery.isSettled()) {

@@ -27,8 +27,8 @@ final class Tail {
   /** Over 30 minutes of three times a sensor's usual rate, were it all IPv6. */
   static final int MAX_BYTES = 16 << 20;
 
-  /** About what a page takes besides its content, and a request with a key. */
-  private static final int HEADER_BYTES = 400;
+  /** About what a page takes besides its content and signature, and a request with a key. */
+  private static final int HEADER_BYTES = 336;
 
   private static final int REQUEST_BYTES = 24;
 
@@ -160,6 +160,9 @@ final class Tail {
   }
 
   private static int bytesOf(StoredPage stored) {
-    return HEADER_BYTES + stored.page().content().length + REQUEST_BYTES * stored.requests().size();
+    return HEADER_BYTES
+        + stored.page().signed().signatureBytes()
+        + stored.page().content().length
+        + REQUEST_BYTES * stored.requests().size();
   }
 }

@@ -13,7 +13,8 @@ public enum Domain {
   PROOF,
   /** Never sent: the signature is the secret from which a node makes its private draws. */
   SAMPLE,
-  HANDOVER;
+  HANDOVER,
+  RUN_KEY;
 
   /** The bytes to sign for {@code subject}. */
   public byte[] message(Hash mesh, Consumer<ByteWriter> subject) {

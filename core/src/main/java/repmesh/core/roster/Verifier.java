@@ -1,22 +1,25 @@
 package repmesh.core.roster;
 
-import java.util.List;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.Hash;
 
 /** Checks signatures. Every node must accept exactly the same ones, or the mesh splits. */
 public interface Verifier {
-  /** The arguments of one {@link #verify}. */
-  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  record Check(Key key, byte[] message, byte[] signature) {}
+  /** A run key's signature, half checked: its message may depend on what it carries. */
+  interface Opened {
+    /** Not to be trusted unless the signature {@link #signs} the message. */
+    byte[] carried();
+
+    /** May be asked once. */
+    boolean signs(byte[] message);
+  }
 
   /** Never throws, whatever the key and the signature hold. */
   boolean verify(Key key, byte[] message, byte[] signature);
 
   /**
-   * Runs work that will probably ask for these checks, in this order. A verifier may begin them on
-   * another thread meanwhile. That changes no answer.
+   * Null if the run key is not {@linkplain RunKey#isSignedBy the owner's}, or if the signature is
+   * plainly none of that key. Never throws either.
    */
-  default void expecting(Supplier<List<Check>> checks, Runnable work) {
-    work.run();
-  }
+  @Nullable Opened open(Key owner, Hash mesh, RunKey key, byte[] signature);
 }

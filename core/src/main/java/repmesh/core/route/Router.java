@@ -96,12 +96,13 @@ public final class Router {
       Membership membership,
       MeshClock clock,
       Gossip gossip,
+      RunKeys keys,
       Diagnostics diagnostics) {
     this.peers = peers;
     this.membership = membership;
     this.clock = clock;
     this.gossip = gossip;
-    keys = new RunKeys(machine.tagging(), machine.clock(), machine.random());
+    this.keys = keys;
     tagged = new TaggedLinks(peers, clock, keys);
     forwarder = new Forwarder(peers, membership, machine.clock());
     relays = new CellRelays(peers, membership, clock, gossip, machine.random(), diagnostics);

@@ -9,11 +9,11 @@ import repmesh.core.host.Tagging;
 import repmesh.core.host.Tagging.Tagger;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Heartbeat;
-import repmesh.core.log.Sections;
 import repmesh.core.roster.Key;
+import repmesh.core.roster.RunKey;
 
 /**
- * The key that this node has made at its start, and those that the others' heartbeats name. No tag
+ * The secrets between this node's run key and those of the others' newest heartbeats. No tag
  * outlives either end's run.
  */
 public final class RunKeys {
@@ -45,16 +45,18 @@ public final class RunKeys {
     publicKey = tagging.publicKey(privateKey);
   }
 
-  public byte[] section() {
-    return publicKey.toBytes();
+  /** What this node's run key has for agreeing on secrets. */
+  public Key agreement() {
+    return publicKey;
   }
 
   /** Takes a node's newest heartbeat, and tells whether that node has started again. */
   public boolean heard(Heartbeat heartbeat) {
-    Key key = heartbeat.sections().get(Sections.Tag.RUN_KEY, Key::read);
-    if (key == null) {
+    RunKey runKey = heartbeat.signed().runKey();
+    if (runKey == null) {
       return false;
     }
+    Key key = runKey.agreement();
     Named known =
         named.computeIfAbsent(heartbeat.reporter(), _ -> new Named(key, clock.uptimeMillis()));
     if (known.key.equals(key)) {

@@ -27,6 +27,7 @@ public enum MessageType {
   PULLED(24, Urgency.PROMPT),
   ASK_REFILL(25, Urgency.PROMPT),
   REFILL(26, Urgency.BULK),
+  ASK_RUN_KEYS(35, Urgency.PROMPT),
 
   // Writing a log: 40 to 49.
   STORE(40, Urgency.PROMPT),

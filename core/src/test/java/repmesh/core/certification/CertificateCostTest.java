@@ -105,7 +105,7 @@ class CertificateCostTest {
     mesh.filter((from, to, frame) -> {
       if (from == 0 && to == 1 && MessageType.of(frame) == MessageType.RELAY) {
         var body = new ByteReader(Arrays.copyOfRange(frame, 1, frame.length));
-        GossipMessage.Relay.read(body).items().stream()
+        author.core().itemsOf(GossipMessage.Relay.read(body)).stream()
             .filter(item -> item.page() == null && item.signed().reporter() == 0)
             .forEach(item -> bare.add(item.signed().head().number()));
       }

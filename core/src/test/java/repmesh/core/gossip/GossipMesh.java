@@ -208,7 +208,8 @@ final class GossipMesh {
     }
     var in = new ByteReader(frame);
     in.skip(1);
-    List<Item> items = GossipMessage.Relay.read(in).items();
-    return !items.isEmpty() && items.getFirst().reporter() != from;
+    var relay = GossipMessage.Relay.read(in);
+    return !relay.compact().isEmpty()
+        || (!relay.items().isEmpty() && relay.items().getFirst().reporter() != from);
   }
 }

@@ -7,7 +7,6 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Page;
 import repmesh.core.roster.Roster;
@@ -43,7 +42,7 @@ class PageCacheTest {
       cache.expire(now);
       cameMillis.values().removeIf(it -> it <= expiredMillis);
       Page page = pages.get(random.nextInt(pages.size()));
-      cache.add(page, ByteWriter.encode(page::write), now);
+      cache.add(page, now);
       cameMillis.putIfAbsent(page.number(), now);
 
       long asked = random.nextLong(pages.size() + 2);
@@ -69,6 +68,6 @@ class PageCacheTest {
   }
 
   private void add(Page page) {
-    cache.add(page, ByteWriter.encode(page::write), 0);
+    cache.add(page, 0);
   }
 }

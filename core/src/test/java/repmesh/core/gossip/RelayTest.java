@@ -111,11 +111,10 @@ class RelayTest {
     List<Page> large = Collections.nCopies(100, mesh.node(2).signer.next(mesh.nowMillis(), 1));
 
     busy.readNow(3, waiting);
-    busy.readNow(4, large);
+    assertThat(busy.hasHeard(waiting)).as("its own frame has done the work").isTrue();
 
+    busy.readNow(4, large);
     assertThat(busy.hasHeard(large)).isTrue();
-    assertThat(busy.hasHeard(waiting)).isFalse();
-    mesh.awaitHeard(2 * Timing.TICK_MILLIS, seat -> seat == 0, waiting);
   }
 
   @Test

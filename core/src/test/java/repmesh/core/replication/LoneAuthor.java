@@ -181,10 +181,8 @@ final class LoneAuthor implements Clock, PeerLinks, MeshCore.Listener {
     long steps = Timing.HEARTBEAT_MILLIS / STEP_MILLIS;
     for (int seat = (int) (uptimeMillis / STEP_MILLIS % steps); seat < SEATS; seat += (int) steps) {
       if (seat != self && runs(seat)) {
-        Sections sections =
-            Sections.NONE.with(Sections.Tag.RUN_KEY, FakeSigner.numbered(seat).key().toBytes());
         Heartbeat heartbeat =
-            Heartbeat.sign(signatures(seat), seat, wallMillis(), Head.NONE, sections);
+            Heartbeat.sign(signatures(seat), seat, wallMillis(), Head.NONE, Sections.NONE);
         int witness = cells.witness(cellOf(self), seat);
         heartbeats.add(Map.entry(witness == self ? seat : witness, heartbeat));
       }
@@ -285,7 +283,9 @@ final class LoneAuthor implements Clock, PeerLinks, MeshCore.Listener {
   }
 
   private static Signatures signatures(int seat) {
-    return new Signatures(ROSTER.roster().meshId(), FakeSigner.numbered(seat), FakeSigner.VERIFIER);
+    var key = FakeSigner.numbered(seat);
+    return new Signatures(ROSTER.roster().meshId(), key, FakeSigner.VERIFIER)
+        .withRunKey(key.newRunSigner(new SplittableRandom(seat)), key.key());
   }
 
   @Override

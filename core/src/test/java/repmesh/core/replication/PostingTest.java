@@ -26,6 +26,9 @@ import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Roster;
+import repmesh.core.roster.RunKey;
+import repmesh.core.roster.RunSigner;
+import repmesh.core.roster.Signer;
 import repmesh.core.status.Condition;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
@@ -142,7 +145,8 @@ class PostingTest {
       post(mesh, 0, "key-" + i, verdict(i));
       assertThat(mesh.node(0).besideKey().load("tail"))
           .startsWith(before)
-          .hasSizeLessThan(before.length + 400);
+          .hasSizeLessThan(
+              before.length + 400 - Signer.SIGNATURE_BYTES + RunKey.BYTES + RunSigner.BYTES);
     }
   }
 

@@ -135,6 +135,7 @@ final class Writes {
             MessageType.FORWARD,
             MessageType.STORE,
             MessageType.RELAY,
+            MessageType.ASK_RUN_KEYS,
             MessageType.ASK_RECEIPT,
             MessageType.RECEIPT,
             MessageType.ASK_FINAL,

@@ -3,19 +3,26 @@ package repmesh.core.roster;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.roster.Roster.Applicant;
+import repmesh.testing.FakeRunSigner;
 
 /** Rosters for tests. A signature is a hash of key and message, since the core has no curve. */
 public final class TestRosters {
-  public static final Verifier VERIFIER =
+  public static final FakeRunSigner.Checking VERIFIER =
       (key, message, signature) -> Arrays.equals(signature, new HashSigner(key).sign(message));
 
   /** Any two of the keys -1, -2 and -3 must sign. */
   static final Charter CHARTER = new Charter("test", List.of(key(-1), key(-2), key(-3)), 2);
 
   private record HashSigner(Key key) implements Signer {
+    @Override
+    public RunSigner newRunSigner(RandomGenerator random) {
+      return new FakeRunSigner(this, random);
+    }
+
     @Override
     public byte[] sign(byte[] message) {
       var signed = new ByteWriter();

@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.MeshCore;
+import repmesh.core.bytes.Hash;
 import repmesh.core.decision.state.State;
 import repmesh.core.host.Clock;
 import repmesh.core.host.KeyFolder;
@@ -20,8 +21,10 @@ import repmesh.core.replication.read.Reading;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
+import repmesh.core.roster.RunKey;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Signer;
+import repmesh.core.roster.Verifier;
 import repmesh.core.status.Condition;
 
 /** One machine of a {@link TestMesh}. */
@@ -158,7 +161,7 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
             data,
             keyFolder,
             signer,
-            this::verify,
+            new CountingVerifier(),
             new FakeTagging(),
             mesh.random().split());
     core = new MeshCore(machine, mesh.rules(), roster, invitation, this);
@@ -250,10 +253,24 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
     return checks;
   }
 
-  private boolean verify(Key key, byte[] message, byte[] signature) {
-    checks++;
-    work(checkMillis);
-    return FakeSigner.VERIFIER.verify(key, message, signature);
+  /** A run key's signature costs as much here as any other. */
+  private final class CountingVerifier implements Verifier {
+    @Override
+    public boolean verify(Key key, byte[] message, byte[] signature) {
+      count();
+      return FakeSigner.VERIFIER.verify(key, message, signature);
+    }
+
+    @Override
+    public @Nullable Opened open(Key owner, Hash mesh, RunKey key, byte[] signature) {
+      count();
+      return FakeSigner.VERIFIER.open(owner, mesh, key, signature);
+    }
+
+    private void count() {
+      checks++;
+      work(checkMillis);
+    }
   }
 
   private void work(double millis) {

@@ -4,16 +4,19 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.certification.ClaimRef;
 import repmesh.core.certification.Vote;
 import repmesh.core.gossip.GossipMessage;
 import repmesh.core.gossip.Item;
+import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Sections;
+import repmesh.core.roster.Key;
 import repmesh.core.roster.Roster;
 import repmesh.core.sync.Ceiling;
 import repmesh.core.sync.CeilingTime;
@@ -26,6 +29,11 @@ final class HeartbeatLies {
   private final Accomplice liar;
   private final PageLies pages;
   private @Nullable Heartbeat honest;
+
+  /** Two, so that a witness's cell often tries the wrong one. Tags work under both. */
+  private List<Signatures> runKeys = List.of();
+
+  private @Nullable Key agreement;
 
   HeartbeatLies(Accomplice liar, PageLies pages) {
     this.liar = liar;
@@ -45,6 +53,15 @@ final class HeartbeatLies {
     if (model == null) {
       return;
     }
+    Key ofCore = liar.core().runKeys().agreement();
+    if (!ofCore.equals(agreement)) {
+      agreement = ofCore;
+      runKeys =
+          Stream.generate(() -> liar.key().signer().newRunSigner(liar.random()))
+              .limit(2)
+              .map(signer -> liar.key().withRunKey(signer, ofCore))
+              .toList();
+    }
     List<ClaimRef> everything =
         liar.adversary().overheard().claims().reversed().stream()
             .filter(claim -> liar.nowMillis() - claim.turnMillis() < ENDORSED_MILLIS)
@@ -58,8 +75,7 @@ final class HeartbeatLies {
     }
     for (int peer : liar.peers()) {
       Sections sections = Sections.NONE;
-      for (Sections.Tag tag :
-          List.of(Sections.Tag.MEMBERSHIP, Sections.Tag.FINALITY, Sections.Tag.RUN_KEY)) {
+      for (Sections.Tag tag : List.of(Sections.Tag.MEMBERSHIP, Sections.Tag.FINALITY)) {
         byte[] section = model.sections().get(tag, in -> in.raw(in.remaining()));
         if (tag == Sections.Tag.FINALITY && liar.plays(Move.FALSE_CHECKPOINTS)) {
           section = liar.adversary().checkpoints().sectionFor(peer);
@@ -80,7 +96,7 @@ final class HeartbeatLies {
               .with(Sections.Tag.CEILING_TIMES, ceilingTimesFor(peer))
               .with(Sections.Tag.CEILING, ceilingFor(peer));
       Heartbeat heartbeat =
-          Heartbeat.sign(liar.key(), liar.seat(), liar.nowMillis(), head, sections);
+          Heartbeat.sign(liar.anyOf(runKeys), liar.seat(), liar.nowMillis(), head, sections);
       liar.send(List.of(peer), new GossipMessage.Relay(List.of(Item.of(heartbeat))));
     }
   }

@@ -98,7 +98,7 @@ public final class LyingSeat {
     var in = new ByteReader(frame);
     in.skip(1);
     switch (MessageType.of(frame)) {
-      case RELAY -> GossipMessage.Relay.read(in).items().forEach(this::overhear);
+      case RELAY -> liar.core().itemsOf(GossipMessage.Relay.read(in)).forEach(this::overhear);
       case PULLED -> GossipMessage.Pulled.read(in).items().forEach(this::overhear);
       case CLAIM -> {
         Claim claim = ClaimMessage.SignedClaim.read(in).claim();

@@ -1,16 +1,15 @@
 package repmesh.lab.adversary;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.MeshCore;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.certification.ClaimMessage;
 import repmesh.core.gossip.GossipMessage;
-import repmesh.core.gossip.Item;
 import repmesh.core.host.Machine;
 import repmesh.core.host.PeerLinks;
 import repmesh.core.roster.Directory;
@@ -81,11 +80,22 @@ public final class SelfishRelay implements Tap {
       var in = new ByteReader(frame);
       in.skip(1);
       switch (MessageType.of(frame)) {
-        case RELAY ->
-            GossipMessage.Relay.read(in).items().stream()
-                .collect(Collectors.groupingBy((Item item) -> item.signed().reporter() == self))
-                .forEach(
-                    (isOwn, items) -> send(peer, new GossipMessage.Relay(items).toFrame(), isOwn));
+        case RELAY -> {
+          var relay = GossipMessage.Relay.read(in);
+          for (boolean isOwn : List.of(true, false)) {
+            var part =
+                new GossipMessage.Relay(
+                    relay.items().stream()
+                        .filter(it -> (it.signed().reporter() == self) == isOwn)
+                        .toList(),
+                    relay.compact().stream()
+                        .filter(it -> (it.reporter() == self) == isOwn)
+                        .toList());
+            if (!part.equals(GossipMessage.Relay.EMPTY)) {
+              send(peer, part.toFrame(), isOwn);
+            }
+          }
+        }
         case CLAIM -> send(peer, frame, ClaimMessage.SignedClaim.read(in).claim().maker() == self);
         case FORWARD -> send(peer, frame, !Forward.read(in).isLastHop());
         case PULLED, REFILL, CLAIMS, CERTIFICATE, PROOF -> send(peer, frame, false);

@@ -87,7 +87,7 @@ final class WitnessLies {
     boolean liesAboutEnds = liar.plays(Move.LIE_ABOUT_ENDS);
     return switch (MessageType.of(frame)) {
       case RELAY -> {
-        List<Item> items = GossipMessage.Relay.read(in).items();
+        List<Item> items = liar.core().itemsOf(GossipMessage.Relay.read(in));
         items.forEach(this::intercept);
         yield new GossipMessage.Relay(passing(items, peer)).toFrame();
       }

@@ -1,8 +1,13 @@
 package repmesh.lab.bench;
 
 import java.lang.management.ManagementFactory;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import repmesh.core.bytes.Hash;
+import repmesh.core.roster.RunKey;
+import repmesh.core.roster.RunSigner;
 import repmesh.core.roster.Verifier;
 import repmesh.lab.bench.judge.Report;
 import repmesh.lab.rig.MessageCounts.Total;
@@ -22,7 +27,7 @@ final class RigFigures {
   private static final long BEHIND_MILLIS = 2_000;
 
   private static final int SIGNED_BYTES = 150;
-  private static final int SIGNATURES_TIMED = 2_000;
+  private static final int SIGNATURES_TIMED = 10_000;
 
   /** At the trace's mean confidence of 0.8, this share of the seats has to accuse a prefix. */
   private static final double ACCUSERS_NEEDED = 0.21 / 0.8;
@@ -102,13 +107,16 @@ final class RigFigures {
     Ed25519 key = Ed25519.generate();
     Verifier verifier = Ed25519.verifier();
     byte[] message = new byte[SIGNED_BYTES];
-    byte[] signature = key.sign(message);
+    RunSigner signer = key.newRunSigner(new SecureRandom());
+    RunKey runKey = RunKey.sign(key, Hash.NONE, signer.modulus(), key.key());
+    byte[] signature = signer.sign(new byte[RunSigner.CARRIED_BYTES], message);
     var threads = ManagementFactory.getThreadMXBean();
     long leastNanos = Long.MAX_VALUE;
     for (int round = 0; round < 3; round++) {
       long startNanos = threads.getCurrentThreadCpuTime();
       for (int i = 0; i < SIGNATURES_TIMED; i++) {
-        verifier.verify(key.key(), message, signature);
+        Objects.requireNonNull(verifier.open(key.key(), Hash.NONE, runKey, signature))
+            .signs(message);
       }
       leastNanos = Math.min(leastNanos, threads.getCurrentThreadCpuTime() - startNanos);
     }

@@ -3,8 +3,10 @@ package repmesh.lab.rig;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
+import repmesh.core.gossip.CompactItem;
 import repmesh.core.gossip.GossipMessage;
 import repmesh.core.gossip.Item;
 import repmesh.core.host.Timing;
@@ -18,10 +20,12 @@ final class CellRelay {
   private final TimedExecutor wire;
   private final Int2ObjectMap<Bundle> bundles = new Int2ObjectOpenHashMap<>();
 
-  /** As at a real witness, the first item after a lull goes at once. */
+  /** As at a real witness, the first item after a lull goes at once, and a run key only once. */
   private final class Bundle {
     private final int witness;
     private final List<Item> items = new ArrayList<>();
+    private final List<CompactItem> compact = new ArrayList<>();
+    private final BitSet relayedKeys = new BitSet();
     private boolean isWaiting;
     private long flushes;
 
@@ -29,19 +33,27 @@ final class CellRelay {
       this.witness = witness;
     }
 
-    void add(Item item) {
-      items.add(item);
+    void add(int author, Item item, CompactItem asCompact) {
+      if (relayedKeys.get(author)) {
+        compact.add(asCompact);
+      } else {
+        items.add(item);
+      }
+      relayedKeys.set(author);
       if (!isWaiting) {
         flush();
       }
     }
 
     private void flush() {
-      isWaiting = !items.isEmpty();
+      isWaiting = !items.isEmpty() || !compact.isEmpty();
       if (isWaiting) {
-        List<Item> sent = items.subList(0, Math.min(items.size(), GossipMessage.MAX_ITEMS));
-        exchange.send(witness, new GossipMessage.Relay(sent).toFrame());
-        sent.clear();
+        List<Item> whole = items.subList(0, Math.min(items.size(), GossipMessage.MAX_ITEMS));
+        List<CompactItem> rest =
+            compact.subList(0, Math.min(compact.size(), GossipMessage.MAX_ITEMS - whole.size()));
+        exchange.send(witness, new GossipMessage.Relay(whole, rest).toFrame());
+        whole.clear();
+        rest.clear();
         long flushed = ++flushes;
         wire.after(
             Timing.bundleMillis(cast.seats()),
@@ -61,9 +73,13 @@ final class CellRelay {
   }
 
   /** For an item of a log that the node does not witness. */
-  void bundle(int author, Item item) {
+  void bundle(int author, Item item, CompactItem asCompact) {
     viaWitness(
-        author, witness -> bundles.computeIfAbsent(witness, _ -> new Bundle(witness)).add(item));
+        author,
+        witness ->
+            bundles
+                .computeIfAbsent(witness, _ -> new Bundle(witness))
+                .add(author, item, asCompact));
   }
 
   /** That witness sends a round of receipts, and with it what has gathered. */

@@ -4,7 +4,9 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -15,6 +17,7 @@ import repmesh.core.host.Tagging;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Key;
+import repmesh.core.roster.RunKey;
 import repmesh.core.roster.Verifier;
 import repmesh.lab.traffic.Sensor;
 import repmesh.node.crypto.Ed25519;
@@ -43,7 +46,7 @@ final class RigSeats {
   private final RandomGenerator random = new SecureRandom();
   private final Tagging tagging = new X25519Tagging();
   private final byte[][] runKeys;
-  private final byte[][] runKeySections;
+  private final List<Signatures> signatures;
   private final Set<Integer> dead = ConcurrentHashMap.newKeySet();
 
   /** Sensors and keys are in the order of the roster's rows. */
@@ -61,8 +64,15 @@ final class RigSeats {
     this.cells = directory.cells();
     runKeys = new byte[keys.size()][Tagging.PRIVATE_KEY_BYTES];
     Arrays.stream(runKeys).forEach(random::nextBytes);
-    runKeySections =
-        Arrays.stream(runKeys).map(it -> tagging.publicKey(it).toBytes()).toArray(byte[][]::new);
+    signatures =
+        IntStream.range(0, keys.size())
+            .parallel()
+            .mapToObj(seat ->
+                new Signatures(meshId(), key(seat), verifier)
+                    .withRunKey(
+                        SmallPrimesKey.generate(new SplittableRandom(seat)),
+                        tagging.publicKey(runKeys[seat])))
+            .toList();
     this.witnesses = new int[cells.count()][];
     Arrays.setAll(
         witnesses,
@@ -81,8 +91,8 @@ final class RigSeats {
     return keys.get(seat);
   }
 
-  byte[] runKeySection(int seat) {
-    return runKeySections[seat];
+  RunKey runKey(int seat) {
+    return Objects.requireNonNull(signatures(seat).run()).key();
   }
 
   Tagging.@Nullable Tagger taggerOf(int seat, Key theirs) {
@@ -145,7 +155,7 @@ final class RigSeats {
   }
 
   Signatures signatures(int seat) {
-    return new Signatures(meshId(), key(seat), verifier);
+    return signatures.get(seat);
   }
 
   /** Between two sites that are neither near nor far. */

@@ -10,8 +10,8 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Tagging.Tagger;
 import repmesh.core.host.Timing;
-import repmesh.core.log.Sections;
-import repmesh.core.roster.Key;
+import repmesh.core.log.SignedHead;
+import repmesh.core.roster.RunKey;
 import repmesh.core.route.Forward;
 import repmesh.core.route.Gathering;
 import repmesh.core.route.TaggedFrame;
@@ -38,7 +38,8 @@ final class RoutedSeats {
   /** The receipts for logs that the node witnesses, by the cellmate that has yet to sync them. */
   private final Int2ObjectMap<List<TaggedFrame>> unsynced = new Int2ObjectOpenHashMap<>();
 
-  private @Nullable Key nodesKey;
+  private @Nullable RunKey nodesKey;
+  private long nodesKeyMillis;
 
   RoutedSeats(RigSeats cast, SeatSockets exchange, CellRelay bundles) {
     this.bundles = bundles;
@@ -52,13 +53,18 @@ final class RoutedSeats {
   }
 
   /** Of a heartbeat of the node's. */
-  void heard(Sections sections) {
-    Key key = sections.get(Sections.Tag.RUN_KEY, Key::read);
-    if (key != null && !key.equals(nodesKey)) {
+  void heard(SignedHead signed) {
+    RunKey key = signed.runKey();
+    if (key != null && !key.equals(nodesKey) && signed.stampMillis() > nodesKeyMillis) {
+      nodesKeyMillis = signed.stampMillis();
       nodesKey = key;
-      Arrays.parallelSetAll(taggers, seat -> cast.taggerOf(seat, key));
+      Arrays.parallelSetAll(taggers, seat -> cast.taggerOf(seat, key.agreement()));
       Arrays.fill(askedMillis, Timing.NEVER);
     }
+  }
+
+  @Nullable RunKey nodesKey() {
+    return nodesKey;
   }
 
   void askedDirectly(int seat) {

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
+import repmesh.core.gossip.CompactItem;
 import repmesh.core.gossip.Item;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
@@ -32,6 +33,11 @@ final class SeatAuthor {
   record Signed(Heartbeat heartbeat, @Nullable StoredPage stored) {
     Item item() {
       return stored == null ? Item.of(heartbeat) : Item.of(stored.page(), heartbeat.sections());
+    }
+
+    CompactItem compact() {
+      return CompactItem.of(
+          heartbeat.signed(), stored == null ? null : stored.page(), heartbeat.sections());
     }
   }
 
@@ -169,11 +175,11 @@ final class SeatAuthor {
             new byte[0]);
     head = last.head();
     ancestry = ancestry.after(head);
-    Heartbeat heartbeat = signHeartbeat(stampMillis, sections);
+    signedMillis = stampMillis;
+    Page page = Page.sign(signatures, last, content, sections);
     var signed =
         new Signed(
-            heartbeat,
-            new StoredPage(new Page(last, content, heartbeat.signed()), List.copyOf(requests)));
+            new Heartbeat(page.signed(), sections), new StoredPage(page, List.copyOf(requests)));
     pulse.pages.increment();
     pulse.items.add(entries.size());
     pulse.newsBytes.add(content.length);

@@ -39,6 +39,7 @@ import repmesh.core.replication.finality.Checkpoints;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Rules;
+import repmesh.core.roster.RunKey;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Verifier;
 import repmesh.core.status.Condition;
@@ -105,10 +106,6 @@ final class SharedCore implements AutoCloseable {
     SideRecord tail = disk.sideRecord(new byte[0]);
     SideRecord proof = disk.sideRecord(proofOf(roster, cast));
     var keyFolder = new KeyFolder(tail, none, none, none, proof, none, none, disk, disk, none);
-    Key nodeKey = cast.key(cast.node).key();
-    Verifier ofNodeOnly =
-        (key, message, signature) ->
-            !key.equals(nodeKey) || cast.verifier.verify(key, message, signature);
     var machine =
         new Machine(
             cast.clock,
@@ -117,7 +114,7 @@ final class SharedCore implements AutoCloseable {
             disk,
             keyFolder,
             cast.key(self),
-            ofNodeOnly,
+            new OfNodeOnly(cast),
             new X25519Tagging(),
             new SplittableRandom(),
             new ThreadWorker(),
@@ -139,8 +136,7 @@ final class SharedCore implements AutoCloseable {
   /** What the seat's heartbeat says now. Any thread may ask. */
   Sections sectionsOf(int seat) {
     byte[] ceiling = ceilings.get(seat);
-    return (ceiling == null ? sections : sections.with(Sections.Tag.CEILING, ceiling))
-        .with(Sections.Tag.RUN_KEY, cast.runKeySection(seat));
+    return ceiling == null ? sections : sections.with(Sections.Tag.CEILING, ceiling);
   }
 
   /** Any thread may call this and the methods below. */
@@ -331,6 +327,33 @@ final class SharedCore implements AutoCloseable {
 
     private void reply(int peer, byte[] frame) {
       replies.add(() -> core.receive(peer, frame));
+    }
+  }
+
+  /** What the rig has signed itself comes whole, and needs no check. */
+  private record OfNodeOnly(RigSeats cast) implements Verifier, Verifier.Opened {
+    @Override
+    public boolean verify(Key key, byte[] message, byte[] signature) {
+      return !isNodes(key) || cast.verifier.verify(key, message, signature);
+    }
+
+    @Override
+    public @Nullable Opened open(Key owner, Hash mesh, RunKey key, byte[] signature) {
+      return isNodes(owner) ? cast.verifier.open(owner, mesh, key, signature) : this;
+    }
+
+    @Override
+    public byte[] carried() {
+      return new byte[0];
+    }
+
+    @Override
+    public boolean signs(byte[] message) {
+      return true;
+    }
+
+    private boolean isNodes(Key key) {
+      return key.equals(cast.key(cast.node).key());
     }
   }
 

@@ -18,6 +18,9 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.gossip.CompactItem;
 import repmesh.core.gossip.GossipMessage;
 import repmesh.core.gossip.Item;
 import repmesh.core.host.Timing;
@@ -31,6 +34,7 @@ import repmesh.core.replication.AskReceipt;
 import repmesh.core.replication.Receipt;
 import repmesh.core.replication.Store;
 import repmesh.core.roster.Holders;
+import repmesh.core.roster.RunKey;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.route.Forward;
 import repmesh.core.time.Probe;
@@ -146,11 +150,13 @@ final class SimulatedSeats implements AutoCloseable, SeatConnection.Listener {
     hearIfOwn(seat, frame);
     if (!isCellmate(seat)) {
       Frames.read(frame, GossipMessage.Relay::read).items().stream()
-          .map(Item::sections)
-          .filter(Objects::nonNull)
+          .filter(it -> it.sections() != null)
+          .map(Item::signed)
           .forEach(routed::heard);
     } else if (seat == timingCellmate) {
-      for (Item item : Frames.read(frame, GossipMessage.Relay::read).items()) {
+      GossipMessage.Relay bundle = Frames.read(frame, GossipMessage.Relay::read);
+      Stream<Item> opened = bundle.compact().stream().map(this::open).filter(Objects::nonNull);
+      for (Item item : Stream.concat(bundle.items().stream(), opened).toList()) {
         pulse.relayWait.recordValue(
             Math.max(0, cast.clock.wallMillis() - item.signed().stampMillis()));
         if (item.page() != null) {
@@ -163,6 +169,11 @@ final class SimulatedSeats implements AutoCloseable, SeatConnection.Listener {
         }
       }
     }
+  }
+
+  private @Nullable Item open(CompactItem item) {
+    RunKey key = item.reporter() == cast.node ? routed.nodesKey() : cast.runKey(item.reporter());
+    return key == null ? null : item.open(key, cast.directory, cast.meshId(), cast.verifier);
   }
 
   private void asked(int seat, byte[] question) {
@@ -195,7 +206,7 @@ final class SimulatedSeats implements AutoCloseable, SeatConnection.Listener {
     }
     Sections sections = store.sections();
     if (sections != null) {
-      routed.heard(sections);
+      routed.heard(page.signed());
       routed.awaitReceipts(seat);
       long bundleMillis =
           cast.relayDelayMillis(seat) + random.nextLong(Timing.bundleMillis(cast.seats()) + 1);
@@ -255,7 +266,9 @@ final class SimulatedSeats implements AutoCloseable, SeatConnection.Listener {
     int author = signed.heartbeat().reporter();
     StoredPage stored = signed.stored();
     byte[] frame = new GossipMessage.Relay(List.of(signed.item())).toFrame();
-    pulse.headerBytes.add(frame.length - (stored == null ? 0L : stored.page().content().length));
+    CompactItem compact = signed.compact();
+    int relayedBytes = new GossipMessage.Relay(List.of(), List.of(compact)).toFrame().length;
+    pulse.headerBytes.add(relayedBytes - (stored == null ? 0L : stored.page().content().length));
     if (stored != null) {
       core.store(stored);
     }
@@ -266,7 +279,7 @@ final class SimulatedSeats implements AutoCloseable, SeatConnection.Listener {
           stored == null ? frame : new Store(stored, signed.heartbeat().sections()).toFrame());
       return;
     }
-    relay.bundle(author, signed.item());
+    relay.bundle(author, signed.item(), compact);
   }
 
   private void probe(int seat) {

@@ -37,7 +37,7 @@ public final class Tampering {
   public static void tamper(
       SimulatedMachine sender, BiFunction<SimulatedMachine, Message, @Nullable Message> change) {
     sender.intercept((to, frame) -> {
-      Message changed = change.apply(to, decode(frame));
+      Message changed = change.apply(to, decode(sender, frame));
       return changed == null ? null : changed.toFrame();
     });
   }
@@ -100,13 +100,14 @@ public final class Tampering {
     };
   }
 
-  private static Message decode(byte[] frame) {
+  private static Message decode(SimulatedMachine sender, byte[] frame) {
     MessageType type = Objects.requireNonNull(MessageType.of(frame));
     var in = new ByteReader(frame);
     in.skip(1);
     return switch (type) {
       case FORWARD -> Forward.read(in);
-      case RELAY -> GossipMessage.Relay.read(in);
+      case RELAY ->
+          new GossipMessage.Relay(sender.meshCore().itemsOf(GossipMessage.Relay.read(in)));
       case OFFER -> GossipMessage.Offer.read(in);
       case PULLED -> GossipMessage.Pulled.read(in);
       case REFILL -> GossipMessage.Refilled.read(in);

@@ -2,18 +2,62 @@ package repmesh.node.crypto;
 
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.Hash;
 import repmesh.core.roster.Key;
+import repmesh.core.roster.RunKey;
 import repmesh.core.roster.Signer;
 import repmesh.core.roster.Verifier;
 import repmesh.core.table.SaltedMap;
 
-/** Checks and parses each key once, since that costs more than verifying a signature. */
+/**
+ * Checks and parses each key once, since that costs more than verifying a signature. It keeps two
+ * run keys of each owner, for its live pages and its stored ones, so a liar pushes out only its
+ * own.
+ */
 final class CachingVerifier implements Verifier {
   /** More than the seats and guests of a mesh of 3,000. */
   private static final int MAX_KEYS = 32_768;
 
+  private record Run(Hash mesh, RunKey key, Function<byte[], @Nullable Opened> opening) {}
+
+  private final class Owner {
+    final Key key;
+    final BiPredicate<byte[], byte[]> test;
+    @Nullable Run last;
+    @Nullable Run beforeLast;
+
+    Owner(Key key) {
+      this.key = key;
+      test = Ed25519.isKey(key) ? engine.verifying(key) : (_, _) -> false;
+    }
+
+    synchronized @Nullable Run runOf(Hash mesh, RunKey runKey) {
+      if (is(last, mesh, runKey)) {
+        return last;
+      }
+      Run found = is(beforeLast, mesh, runKey) ? beforeLast : parse(mesh, runKey);
+      if (found != null) {
+        beforeLast = last;
+        last = found;
+      }
+      return found;
+    }
+
+    private @Nullable Run parse(Hash mesh, RunKey runKey) {
+      return runKey.isSignedBy(key, mesh, CachingVerifier.this)
+          ? new Run(mesh, runKey, engine.rsa().opening(runKey.modulus()))
+          : null;
+    }
+
+    private static boolean is(@Nullable Run run, Hash mesh, RunKey key) {
+      return run != null && run.key.equals(key) && run.mesh.equals(mesh);
+    }
+  }
+
   private final Engine engine;
-  private final Map<Key, BiPredicate<byte[], byte[]>> parsed = new SaltedMap<>(NodeSalt.SALT);
+  private final Map<Key, Owner> owners = new SaltedMap<>(NodeSalt.SALT);
 
   CachingVerifier(Engine engine) {
     this.engine = engine;
@@ -21,17 +65,19 @@ final class CachingVerifier implements Verifier {
 
   @Override
   public boolean verify(Key key, byte[] message, byte[] signature) {
-    return signature.length == Signer.SIGNATURE_BYTES && testOf(key).test(message, signature);
+    return signature.length == Signer.SIGNATURE_BYTES && ownerOf(key).test.test(message, signature);
   }
 
-  private synchronized BiPredicate<byte[], byte[]> testOf(Key key) {
-    if (parsed.size() > MAX_KEYS) {
-      parsed.clear();
+  @Override
+  public @Nullable Opened open(Key owner, Hash mesh, RunKey key, byte[] signature) {
+    Run run = ownerOf(owner).runOf(mesh, key);
+    return run == null ? null : run.opening.apply(signature);
+  }
+
+  private synchronized Owner ownerOf(Key key) {
+    if (owners.size() > MAX_KEYS) {
+      owners.clear();
     }
-    return parsed.computeIfAbsent(key, this::parse);
-  }
-
-  private BiPredicate<byte[], byte[]> parse(Key key) {
-    return Ed25519.isKey(key) ? engine.verifying(key) : (_, _) -> false;
+    return owners.computeIfAbsent(key, Owner::new);
   }
 }

@@ -5,8 +5,10 @@ import java.security.SecureRandom;
 import java.security.Security;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.roster.Key;
+import repmesh.core.roster.RunSigner;
 import repmesh.core.roster.Signer;
 import repmesh.core.roster.Verifier;
 
@@ -58,7 +60,7 @@ public final class Ed25519 implements Signer {
    * Has the JDK's TLS use the native library too, where there is one. Affects the whole process.
    */
   public static void speedUpTls() {
-    if (ENGINE instanceof NativeEngine(Provider provider)) {
+    if (ENGINE instanceof NativeEngine(Provider provider, _)) {
       Security.insertProviderAt(new SignatureProvider(provider), 1);
     }
   }
@@ -71,6 +73,11 @@ public final class Ed25519 implements Signer {
   @Override
   public byte[] sign(byte[] message) {
     return signing.apply(message);
+  }
+
+  @Override
+  public RunSigner newRunSigner(RandomGenerator random) {
+    return ENGINE.rsa().generate();
   }
 
   /** The secret. */

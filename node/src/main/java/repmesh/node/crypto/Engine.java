@@ -4,7 +4,7 @@ import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import repmesh.core.roster.Key;
 
-/** A library's Ed25519. What it returns may be used by any thread. */
+/** A library's Ed25519 and RSA. What it returns may be used by any thread. */
 interface Engine {
   /** Turns messages into signatures. */
   UnaryOperator<byte[]> signing(byte[] seed);
@@ -14,4 +14,6 @@ interface Engine {
    * only if the signature's point R has too.
    */
   BiPredicate<byte[], byte[]> verifying(Key key);
+
+  Rsa rsa();
 }

@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.roster.Key;
 
 /** The Amazon Corretto Crypto Provider, which is fast where its native library loads. */
-record NativeEngine(Provider provider) implements Engine {
+record NativeEngine(Provider provider, Rsa rsa) implements Engine {
   private static final byte[] NEUTRAL_POINT = Arrays.copyOf(new byte[] {1}, Key.BYTES);
 
   /** Null if this machine cannot run it. */
   static @Nullable NativeEngine load() {
     var provider = AmazonCorrettoCryptoProvider.INSTANCE;
-    return provider.getLoadingError() == null ? new NativeEngine(provider) : null;
+    return provider.getLoadingError() == null
+        ? new NativeEngine(provider, new Rsa(provider, provider))
+        : null;
   }
 
   @Override

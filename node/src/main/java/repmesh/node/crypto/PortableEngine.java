@@ -5,8 +5,15 @@ import java.util.function.UnaryOperator;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import repmesh.core.roster.Key;
 
-/** BouncyCastle, which is pure Java. */
+/** BouncyCastle and the JDK, which are pure Java. */
 final class PortableEngine implements Engine {
+  private final Rsa rsa = Rsa.ofTheJdk();
+
+  @Override
+  public Rsa rsa() {
+    return rsa;
+  }
+
   @Override
   public UnaryOperator<byte[]> signing(byte[] seed) {
     byte[] key = publicKey(seed).toBytes();

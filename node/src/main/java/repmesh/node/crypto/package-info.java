@@ -1,5 +1,5 @@
 /**
- * Ed25519 keys and signatures on a real machine. It decides which signatures are valid, the same on
- * every platform, and touches no file or socket.
+ * Keys and signatures on a real machine. It decides which signatures are valid, the same on every
+ * platform, and touches no file or socket.
  */
 package repmesh.node.crypto;

@@ -27,6 +27,7 @@ import repmesh.core.certification.Turns;
 import repmesh.core.certification.Vote;
 import repmesh.core.credibility.JudgedVerdict;
 import repmesh.core.evidence.Stance;
+import repmesh.core.gossip.CompactItem;
 import repmesh.core.gossip.Item;
 import repmesh.core.legacy.LegacyHeader;
 import repmesh.core.legacy.LegacyPage;
@@ -119,7 +120,7 @@ final class HostileFrames {
     return switch (plain.getSimpleName()) {
       case "boolean" -> random.nextBoolean();
       case "int", "Integer" ->
-          name.matches("reporter|log|seat")
+          name.matches("reporters?|log|seat")
               ? reporter()
               : (int) Math.min(number(), Integer.MAX_VALUE);
       case "long", "Long" -> overheard.getOrDefault(name, number());
@@ -147,6 +148,7 @@ final class HostileFrames {
       case "Sections" -> sections();
       case "Heartbeat" -> heartbeat();
       case "Item" -> item();
+      case "CompactItem" -> compactItem();
       case "Store" -> store();
       case "Claim" -> claim();
       case "ClaimId" -> claimId();
@@ -210,6 +212,7 @@ final class HostileFrames {
                 StoredPage.class,
                 PageHeader.class,
                 Item.class,
+                CompactItem.class,
                 Heartbeat.class,
                 Claim.class)
             .contains(member);
@@ -291,6 +294,12 @@ final class HostileFrames {
   private Item item() {
     Store store = store();
     return Item.of(store.stored().page(), store.sections());
+  }
+
+  private CompactItem compactItem() {
+    Sections sections = sections();
+    Page page = page(sections).page();
+    return CompactItem.of(page.signed(), page, sections);
   }
 
   private Store store() {

@@ -6,18 +6,19 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import repmesh.core.bytes.Hash;
+import repmesh.core.host.Signatures;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.Ancestry;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.Sections;
-import repmesh.core.log.SignedHead;
 import repmesh.core.log.StoredPage;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.log.entry.RequestKey;
+import repmesh.core.roster.Key;
 import repmesh.core.roster.Signer;
 import repmesh.node.fuzz.Recipe.Trait;
 
@@ -36,6 +37,7 @@ final class HostileLog {
   private final Recipe recipe;
   private final SplittableRandom random;
   private final Allowance allowance;
+  private final Signatures signatures;
   private PageHeader last;
   private Ancestry ancestry = Ancestry.NONE;
   private int drawn;
@@ -48,6 +50,11 @@ final class HostileLog {
     this.random = random;
     this.allowance = Allowance.toWrite(FuzzSeats.SIGNED.roster(), reporter);
     this.last = PageHeader.origin(reporter);
+    Key key = reporter == FuzzSeats.LIAR ? FuzzSeats.key(reporter) : FuzzSeats.INVITATION.key();
+    Signer signer = new FuzzSignatures().signer(key);
+    this.signatures =
+        new Signatures(FuzzSeats.SIGNED.roster().meshId(), signer, FuzzSignatures.OFFLINE)
+            .withRunKey(signer.newRunSigner(new SplittableRandom(reporter)), key);
   }
 
   PageHeader last() {
@@ -98,14 +105,7 @@ final class HostileLog {
     sectionBytes += sections.bytes().length;
     last = header;
     ancestry = ancestry.after(header.head());
-    var signed =
-        new SignedHead(
-            last.reporter(),
-            stamp,
-            header.head(),
-            sections.hash(),
-            new byte[Signer.SIGNATURE_BYTES]);
-    return new StoredPage(new Page(header, content, signed), requests);
+    return new StoredPage(Page.sign(signatures, header, content, sections), requests);
   }
 
   Prefix nextPrefix() {

@@ -69,7 +69,9 @@ record Proof(
   }
 
   static int bytesOf(StoredPage stored) {
-    return stored.page().content().length + 20 * stored.requests().size();
+    return stored.page().content().length
+        + stored.page().signed().signatureBytes()
+        + 20 * stored.requests().size();
   }
 
   static Proof read(ByteReader in) {

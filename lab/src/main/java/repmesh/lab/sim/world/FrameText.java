@@ -8,6 +8,7 @@ import repmesh.core.certification.ClaimId;
 import repmesh.core.certification.ClaimMessage;
 import repmesh.core.certification.ClaimRef;
 import repmesh.core.certification.Vote;
+import repmesh.core.gossip.CompactItem;
 import repmesh.core.gossip.GossipMessage;
 import repmesh.core.gossip.Item;
 import repmesh.core.host.Timing;
@@ -30,7 +31,11 @@ final class FrameText {
       return type
           + " "
           + switch (type) {
-            case RELAY -> ofItems(GossipMessage.Relay.read(in).items());
+            case RELAY -> {
+              var relay = GossipMessage.Relay.read(in);
+              yield ofItems(relay.items())
+                  + relay.compact().stream().map(FrameText::ofCompact).toList();
+            }
             case PULLED -> ofItems(GossipMessage.Pulled.read(in).items());
             case REFILL ->
                 ofItems(
@@ -54,6 +59,12 @@ final class FrameText {
 
   private static String ofItems(List<Item> items) {
     return items.stream().map(FrameText::ofItem).toList().toString();
+  }
+
+  private static String ofCompact(CompactItem item) {
+    return "%s %d at %s"
+        .formatted(
+            item.rest() == null ? "head" : "page", item.reporter(), time(item.stampMillis()));
   }
 
   private static String ofItem(Item item) {

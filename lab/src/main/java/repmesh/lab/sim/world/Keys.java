@@ -7,8 +7,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.Hash;
 import repmesh.core.host.Tagging;
 import repmesh.core.roster.Key;
+import repmesh.core.roster.RunKey;
+import repmesh.core.roster.RunSigner;
 import repmesh.core.roster.Signer;
 import repmesh.core.roster.Verifier;
 
@@ -38,6 +42,11 @@ final class Keys implements Verifier, Tagging {
       }
 
       @Override
+      public RunSigner newRunSigner(RandomGenerator random) {
+        return new SimulatedRunSigner(this, random);
+      }
+
+      @Override
       public byte[] sign(byte[] message) {
         onlooker.accept(key, message);
         return signature(secret, message);
@@ -49,6 +58,13 @@ final class Keys implements Verifier, Tagging {
   public boolean verify(Key key, byte[] message, byte[] signature) {
     Long secret = secrets.get(key);
     return secret != null && Arrays.equals(signature, signature(secret, message));
+  }
+
+  @Override
+  public @Nullable Opened open(Key owner, Hash mesh, RunKey key, byte[] signature) {
+    return key.isSignedBy(owner, mesh, this)
+        ? new SimulatedRunSigner.Opened(this, owner, key, signature)
+        : null;
   }
 
   /** Any two keys give their sum, which no liar in here works out for others. */

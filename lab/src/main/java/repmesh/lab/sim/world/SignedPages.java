@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
@@ -13,6 +14,7 @@ import repmesh.core.log.Head;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
 import repmesh.core.roster.Key;
+import repmesh.core.roster.RunSigner;
 import repmesh.core.roster.Signer;
 import repmesh.core.wire.MessageType;
 
@@ -42,6 +44,11 @@ final class SignedPages implements Signer {
   @Override
   public Key key() {
     return key.key();
+  }
+
+  @Override
+  public RunSigner newRunSigner(RandomGenerator random) {
+    return new SimulatedRunSigner(this, random);
   }
 
   @Override
