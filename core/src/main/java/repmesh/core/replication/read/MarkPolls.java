@@ -25,15 +25,18 @@ final class MarkPolls {
   private static final int WEIGHINGS = 128;
 
   /**
-   * For upkeep, or one poll. The later a node is, the more logs it doubts, and the less time it
-   * has.
+   * For upkeep. What makes one node poll mostly makes all, and each then answers as many questions
+   * as it asks. The later a node is, the more logs it doubts, and the less time it has.
    */
   static final int QUESTIONS_PER_SECOND = 200;
 
   /** A client waits for a read. Upkeep has a budget. */
   enum Purpose {
     READ,
-    UPKEEP
+    UPKEEP,
+
+    /** Upkeep that few nodes do at one time. It may take a whole poll a second. */
+    RELEARNING
   }
 
   private record Running(Purpose purpose, MarkPoll poll, Runnable changed) {}
@@ -118,10 +121,10 @@ final class MarkPolls {
   private void ask(Running running) {
 
     int asked = running.poll.askIfDue();
-    if (running.purpose == Purpose.UPKEEP) {
+    if (running.purpose != Purpose.READ) {
       long nowMillis = clock.uptimeMillis();
-      long costMillis =
-          asked * 1_000L / Math.max(QUESTIONS_PER_SECOND, membership.inForce().seatCount());
+      int wholePoll = running.purpose == Purpose.RELEARNING ? membership.inForce().seatCount() : 0;
+      long costMillis = asked * 1_000L / Math.max(QUESTIONS_PER_SECOND, wholePoll);
       spentUntilMillis = Math.max(spentUntilMillis, nowMillis - 1_000) + costMillis;
       spentIfBehindUntilMillis = Math.max(spentIfBehindUntilMillis, nowMillis + 10 * costMillis);
     }

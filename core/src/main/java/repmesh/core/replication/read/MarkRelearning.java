@@ -70,7 +70,7 @@ final class MarkRelearning {
     while (!unasked.isEmpty() && polls.hasBudget()) {
       int log = unasked.remove();
       if (isOpen(log) && !asking.containsKey(log)) {
-        asking.put(log, polls.open(MarkPolls.Purpose.UPKEEP, log, Head.NONE, () -> {}));
+        asking.put(log, polls.open(MarkPolls.Purpose.RELEARNING, log, Head.NONE, () -> {}));
       }
     }
   }
