@@ -200,7 +200,7 @@ public final class MeshCore {
             this::horizonMillis,
             new Heard());
 
-    pace = new PagePace(gossip::ownLagMillis);
+    pace = new PagePace(gossip::congestedGapMillis);
     router = new Router(machine, peers, membership, clock, gossip, runKeys, diagnostics);
     guestPlaces = new GuestPlaces(machine, peers, membership, router);
     finality =
@@ -516,7 +516,11 @@ public final class MeshCore {
     return new Status(
         membership.newestOf(peers.self()),
         condition(),
-        new SyncStatus(isPartial(), freshness.lagMillis()),
+        new SyncStatus(
+            isPartial(),
+            freshness.lagMillis(),
+            gossip.askedGapMillis(),
+            gossip.congestedGapMillis()),
         writeObstacle() == null,
         hearsWriteQuorum(),
         clock.nowMillis(),

@@ -40,12 +40,14 @@ final class Backlog {
    * Once in each tick.
    *
    * @param newsWaits see {@link RelayLinks}
+   * @param stretchMillis see {@link Congestion#stretchMillis}
    * @param heard the stamp up to which a wide majority of the logs has been heard
    * @param relayed grows while the relay brings a wide majority of the logs
    */
   void review(
       long backlogMillis,
       boolean newsWaits,
+      long stretchMillis,
       long nowMillis,
       LongSupplier heard,
       LongSupplier relayed) {
@@ -55,10 +57,12 @@ final class Backlog {
     heardMillis = waits ? heard.getAsLong() : nowMillis;
     lagMillis = nowMillis - heardMillis;
     overdueMillis = newsWaits ? heardMillis - MOST_TRAIL_MILLIS : nowMillis - Timing.SPREAD_MILLIS;
-    long readMillis = heardMillis + Timing.HEARTBEAT_MILLIS;
+    long readMillis = heardMillis + Timing.HEARTBEAT_MILLIS + stretchMillis;
     long stepMillis = readMillis < nowMillis ? Timing.TICK_MILLIS : -Timing.TICK_MILLIS;
     graceMillis =
-        waits && relayAdvances(relayed.getAsLong()) && (newsWaits || !isRelayLate(nowMillis))
+        waits
+                && relayAdvances(relayed.getAsLong())
+                && (newsWaits || !isRelayLate(nowMillis - stretchMillis))
             ? Math.clamp(graceMillis + stepMillis, 0, Timing.PROMISE_MILLIS)
             : 0;
     readUntilMillis = isBehind() ? Math.min(readUntilMillis, heardMillis) : nowMillis;

@@ -10,7 +10,6 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Diagnostics;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Peers;
@@ -227,14 +226,32 @@ public final class Gossip {
     return logs.isBehind() || isFarBehind();
   }
 
-  /** How old the heartbeats of a wide majority are, or 0 unless news waits to be read here. */
-  public long ownLagMillis() {
-    return logs.backlog().ownLagMillis();
+  /** The gap between pages that a mesh which is short of CPU keeps, or else 0. */
+  public long congestedGapMillis() {
+    return logs.congestion().gapMillis();
+  }
+
+  /** The gap that this node asks for, or 0 if it keeps up. */
+  public long askedGapMillis() {
+    return logs.congestion().askedMillis();
+  }
+
+  /**
+   * How much longer a congested mesh takes to answer: a question and its answer wait in several
+   * queues.
+   */
+  public long congestedWaitMillis() {
+    return 3 * logs.congestion().stretchMillis();
+  }
+
+  /** A live seat's newest heartbeat is no older. */
+  public long silentMillis() {
+    return logs.silentMillis();
   }
 
   /** Whether frames wait, and it has read no wide majority's heartbeats of the last 2 s. */
   public boolean isFarBehind() {
-    return logs.backlog().lagMillis() > Timing.SPREAD_MILLIS;
+    return logs.backlog().lagMillis() > Timing.SPREAD_MILLIS + logs.congestion().stretchMillis();
   }
 
   /** Whether it leaves most late pages to the refill. */
@@ -280,7 +297,7 @@ public final class Gossip {
     PageHeader heard = last(peers.self());
     long expired = heard.stampMillis() < logs.horizonMillis() ? heard.number() : 0;
     long lastLost = Math.max(expired, holdings.mayHidePages() ? 0 : lastLostPage());
-    return lastLost == 0 ? new byte[0] : ByteWriter.encode(out -> out.number(lastLost));
+    return new GossipSection(lastLost, logs.congestion().askedMillis()).toBytes();
   }
 
   private long lastLostPage() {

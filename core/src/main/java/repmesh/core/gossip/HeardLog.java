@@ -3,7 +3,6 @@ package repmesh.core.gossip;
 import static repmesh.core.host.Timing.NEVER;
 
 import org.jspecify.annotations.Nullable;
-import repmesh.core.bytes.ByteReader;
 import repmesh.core.host.Peers;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
@@ -112,11 +111,10 @@ final class HeardLog {
     return !Reporter.isGuest(reporter) || sections.bytes().length <= MOST_BYTES_OF_GUEST;
   }
 
-  void beat(Heartbeat heartbeat) {
+  void beat(Heartbeat heartbeat, long lostUpTo) {
     newest = heartbeat;
     heartbeatBytes.spend(Peers.SIGNATURE_BYTES + heartbeat.sections().bytes().length);
-    Long lost = heartbeat.sections().get(Sections.Tag.GOSSIP, ByteReader::number);
-    lostUpTo = lost == null ? 0 : lost;
+    this.lostUpTo = lostUpTo;
     markEnd();
   }
 

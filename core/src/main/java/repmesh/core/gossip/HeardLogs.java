@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Allowance;
+import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.Quorums;
@@ -25,6 +26,7 @@ final class HeardLogs {
   private final MeshClock clock;
   private final Rules rules;
   private final Backlog backlog = new Backlog();
+  private final Congestion congestion = new Congestion();
   private final HeardIndex index = new HeardIndex();
 
   private final Int2ObjectMap<HeardLog> logs = new Int2ObjectOpenHashMap<>();
@@ -63,6 +65,17 @@ final class HeardLogs {
 
   HeardIndex index() {
     return index;
+  }
+
+  Congestion congestion() {
+    return congestion;
+  }
+
+  void beat(HeardLog log, Heartbeat heartbeat) {
+    GossipSection said = GossipSection.in(heartbeat.sections());
+    log.beat(heartbeat, said.lostUpTo());
+    congestion.heard(log.reporter(), clock.nowMillis() - heartbeat.stampMillis(), said.gapMillis());
+    changed(log);
   }
 
   /** Comes after each change of a log, and before anyone else hears of it. */
@@ -143,9 +156,16 @@ final class HeardLogs {
     backlog.review(
         backlogMillis,
         newsWaits,
+        congestion.stretchMillis(),
         clock.nowMillis(),
         () -> reachedByWide(HeardIndex.Stamp.NEWEST),
         () -> Math.max(logsRelayed, reachedByWide(HeardIndex.Stamp.RELAYED)));
+    long sinceMillis = backlog.heardMillis() - Timing.PROMISE_MILLIS;
+    congestion.review(
+        clock.uptimeMillis(),
+        backlogMillis > Timing.TICK_MILLIS,
+        membership.inForce(),
+        seat -> newestMillis(seat) > sinceMillis);
     skipsAhead = isBehind() && (isOvertaken() || awaitsRefill());
     skippedUntilMillis = skipsAhead && newsWaits ? clock.nowMillis() : skippedUntilMillis;
   }
@@ -197,7 +217,7 @@ final class HeardLogs {
     long relayedMillis = index.millis(reporter, HeardIndex.Stamp.RELAYED);
     return backlog.isBehind()
         && stampMillis > relayedMillis
-        && backlog.readUntilMillis() - relayedMillis <= SILENT_MILLIS;
+        && backlog.readUntilMillis() - relayedMillis <= silentMillis();
   }
 
   long newestMillis(int reporter) {
@@ -207,7 +227,7 @@ final class HeardLogs {
   }
 
   boolean isSilent(int reporter) {
-    return clock.nowMillis() - newestMillis(reporter) > SILENT_MILLIS
+    return clock.nowMillis() - newestMillis(reporter) > silentMillis()
         && !isUnread(reporter, clock.nowMillis());
   }
 
@@ -216,6 +236,10 @@ final class HeardLogs {
     return clock.nowMillis() - startedMillis <= SILENT_MILLIS
         || backlog.lagMillis() > Timing.SPREAD_MILLIS
         || !isSilent(reporter);
+  }
+
+  long silentMillis() {
+    return SILENT_MILLIS + congestion.stretchMillis();
   }
 
   long memoryMillis() {

@@ -112,8 +112,7 @@ final class ItemIntake {
       return isNewPage;
     }
     if (heartbeat != null) {
-      log.beat(heartbeat);
-      logs.changed(log);
+      logs.beat(log, heartbeat);
       listener.heartbeat(heartbeat);
     }
     ItemRef.Sort sort = sortOf(isNewPage, heartbeat != null);

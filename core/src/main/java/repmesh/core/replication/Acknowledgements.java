@@ -138,11 +138,13 @@ final class Acknowledgements {
         .distinct()
         .limit(WantedPages.MAX_FOR_EACH_LOG)
         .forEach(this::fetch);
-    List<Post> late =
-        signed.stream().map(Signed::post).filter(it -> it.hasTimedOut(uptimeMillis)).toList();
+    List<Signed> late = signed.stream().filter(it -> it.post.hasTimedOut(uptimeMillis)).toList();
     signed.removeIf(it -> it.post.hasTimedOut(uptimeMillis));
-    late.forEach(post -> entries -= post.entries().size());
-    return late;
+    for (Signed request : late) {
+      entries -= request.post.entries().size();
+      rounds.awaitRetry(request.page);
+    }
+    return late.stream().map(Signed::post).toList();
   }
 
   /** False while the page is not at hand. */

@@ -66,10 +66,11 @@ final class FinalRequests {
     boolean isLate =
         markedPage > provable
             && nowMillis - waitingSinceMillis
-                >= (gossip.isBehind() ? Post.TIMEOUT_MILLIS : patienceMillis);
+                >= (gossip.isBehind() ? Post.TIMEOUT_MILLIS : patienceMillis)
+                    + gossip.congestedWaitMillis();
     boolean wasLate = tally.tookFinalHeads() && !gossip.isBehind();
     if (nowMillis >= dueMillis && (isLate || wasLate || hearsTooFewToAcknowledge())) {
-      dueMillis = nowMillis + Router.GAP_MILLIS;
+      dueMillis = nowMillis + Router.GAP_MILLIS + gossip.congestedWaitMillis();
       askedPage = lastPage;
       if (isLate) {
         long page = waitingPage;

@@ -4,22 +4,17 @@ import java.util.function.LongSupplier;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Allowance;
 
-/**
- * How often this node signs. Every node pays for each page and heartbeat, whatever is in it, so a
- * node that cannot keep up with the others' signs less often itself.
- */
+/** How often this node signs. */
 public final class PagePace {
   /** Two heartbeats still come within the time for which a silent seat is awaited. */
   public static final long MOST_SET_MILLIS = 2 * Timing.HEARTBEAT_MILLIS;
 
-  private static final long MOST_LATE_MILLIS = Timing.SPREAD_MILLIS / 2;
-
-  private final LongSupplier lagMillis;
+  private final LongSupplier congestedMillis;
   private long setMillis;
 
-  /** {@code lagMillis} is how late this node reads the others' news, or 0 if it keeps up. */
-  public PagePace(LongSupplier lagMillis) {
-    this.lagMillis = lagMillis;
+  /** {@code congestedMillis} is the gap that the mesh asks for, or 0 if it keeps up. */
+  public PagePace(LongSupplier congestedMillis) {
+    this.congestedMillis = congestedMillis;
   }
 
   /** The operator's gap between pages, or 0 for the usual one. */
@@ -33,10 +28,9 @@ public final class PagePace {
         - Timing.TICK_MILLIS / 2;
   }
 
-  /** The usual gap, or else the one that is set, unless this node is later than that. */
+  /** The usual gap, or else the one that is set, unless the mesh asks for more. */
   public long stretched(long usualMillis) {
-    return Math.max(
-        setMillis > 0 ? setMillis : usualMillis, Math.min(lagMillis.getAsLong(), MOST_LATE_MILLIS));
+    return Math.max(setMillis > 0 ? setMillis : usualMillis, congestedMillis.getAsLong());
   }
 
   long pageMillis(Allowance allowance) {

@@ -42,6 +42,9 @@ final class Rounds {
   /** Those of the tail, and old pages whose requests are retried. */
   private static final int MAX_ROUNDS = 64;
 
+  /** A client that has had a 503 tries again well within this time. */
+  private static final long REUSED_MILLIS = 3 * Timing.PROMISE_MILLIS;
+
   /** One page on its way. */
   private static final class Round {
     final Store message;
@@ -63,6 +66,7 @@ final class Rounds {
     long sentMillis;
     long dueMillis;
     boolean hasNews;
+    boolean awaitsRetry;
 
     Round(Store message, long beganMillis) {
       this.message = message;
@@ -71,6 +75,11 @@ final class Rounds {
 
     boolean awaits(int seat) {
       return !marks.contains(seat) || (keepers.contains(seat) && !copies.contains(seat));
+    }
+
+    void forget(int seat) {
+      copies.remove(seat);
+      marks.remove(seat);
     }
 
     Head page() {
@@ -88,6 +97,9 @@ final class Rounds {
   private final ReceiptTally tally;
   private final FinalRequests finalRequests;
   private final NavigableMap<Long, Round> rounds = new TreeMap<>();
+
+  /** Those that have lately ended. Their receipts lapse as those of a page that waits do. */
+  private final NavigableMap<Long, Round> ended = new TreeMap<>();
 
   /** The last page that was stored. More marks may be needed to acknowledge it. */
   private @Nullable Round lastStored;
@@ -141,10 +153,31 @@ final class Rounds {
     long number = stored.page().number();
     lastPage = Math.max(lastPage, number);
     tally.signed(stored.page().head());
-    var round = new Round(new Store(stored, sections), clock.uptimeMillis());
-    if (rounds.putIfAbsent(number, round) == null) {
+    if (isStillStored(stored.page().head())) {
+      completed++;
+    } else if (!rounds.containsKey(number)) {
+      var round = new Round(new Store(stored, sections), clock.uptimeMillis());
+      rounds.put(number, round);
       send(round);
     }
+  }
+
+  /** A request of that page has timed out, so its retry is only the rest of the same wait. */
+  void awaitRetry(long page) {
+    Round round = rounds.getOrDefault(page, ended.get(page));
+    if (round != null) {
+      round.awaitsRetry = true;
+    }
+  }
+
+  /** Or each retry of a request that had just timed out would ask every seat again. */
+  private boolean isStillStored(Head page) {
+    Round round = ended.get(page.number());
+    if (round == null || !round.awaitsRetry || !round.page().equals(page)) {
+      return false;
+    }
+    dropGoneSeats(round);
+    return placement.isStored(round.marks, round.copies);
   }
 
   /** Whether the page has had its turn, and can be sent again. */
@@ -230,10 +263,8 @@ final class Rounds {
    */
   void forget(int peer) {
     tally.forget(peer);
-    for (Round round : rounds.values()) {
-      round.copies.remove(peer);
-      round.marks.remove(peer);
-    }
+    rounds.values().forEach(round -> round.forget(peer));
+    ended.values().forEach(round -> round.forget(peer));
   }
 
   /** No receipt of an earlier term counts, so every page that waits is asked about anew. */
@@ -241,6 +272,7 @@ final class Rounds {
     if (term != next) {
       term = next;
       tally.forgetAll();
+      ended.clear();
       for (Round round : List.copyOf(rounds.values())) {
         rounds.remove(round.page().number());
         begin(round.message.stored(), null);
@@ -249,7 +281,7 @@ final class Rounds {
   }
 
   void tick() {
-
+    ended.values().removeIf(it -> clock.uptimeMillis() - it.beganMillis > REUSED_MILLIS);
     for (Round round : List.copyOf(rounds.values())) {
       if (isOverdue(round)) {
         judge(round);
@@ -271,7 +303,7 @@ final class Rounds {
    * again would take the time that it needs to read them.
    */
   private boolean isOverdue(Round round) {
-    long lateMillis = clock.uptimeMillis() - round.dueMillis;
+    long lateMillis = clock.uptimeMillis() - round.dueMillis - gossip.congestedWaitMillis();
     if (!gossip.isBehind()) {
       return lateMillis >= peers.readingMillis();
     }
@@ -345,20 +377,24 @@ final class Rounds {
       supply(round);
     }
     if (placement.isStored(round.marks, round.copies)) {
-      dropGoneSeats(round);
+      dropGoneSeatsIfLate(round);
       if (round.timeouts == 0 || placement.isStored(round.marks, round.copies)) {
         end(round);
       }
     }
   }
 
+  private void dropGoneSeatsIfLate(Round round) {
+    if (round.timeouts > 0) {
+      dropGoneSeats(round);
+    }
+  }
+
   /** Without a link, only its silence shows that a seat may have gone with its disk. */
   private void dropGoneSeats(Round round) {
-    if (round.timeouts > 0) {
-      IntPredicate isGone = seat -> !isLive(seat);
-      round.marks.removeIf(isGone);
-      round.copies.removeIf(isGone);
-    }
+    IntPredicate isGone = seat -> !isLive(seat);
+    round.marks.removeIf(isGone);
+    round.copies.removeIf(isGone);
   }
 
   private boolean isLive(int seat) {
@@ -368,6 +404,10 @@ final class Rounds {
   private void end(Round round) {
     rounds.remove(round.page().number());
     lastStored = round;
+    ended.put(round.page().number(), round);
+    if (ended.size() > MAX_ROUNDS / 2) {
+      ended.pollFirstEntry();
+    }
     completed++;
     storedEntries += round.message.stored().page().header().entryCount();
     diagnostics.count("pages_sealed");
@@ -396,7 +436,7 @@ final class Rounds {
     }
     sendPage(round, router.relays().intStream(), round.message);
     sendPage(round, placement.witnesses(), new Store(round.message.stored(), null));
-    dropGoneSeats(round);
+    dropGoneSeatsIfLate(round);
     round.keepers.addAll(placement.holders());
     boolean isMarked = placement.isMarked(round.marks);
     round.keepers.addAll(

@@ -57,7 +57,7 @@ public final class Router {
     /** Comes once a tick. A link loses nothing while it is up, so no seat on one is asked again. */
     public void repeatIfDue(IntPredicate hasAnswered, Message question) {
       long nowMillis = clock.uptimeMillis();
-      if (nowMillis < dueMillis) {
+      if (nowMillis < dueMillis + gossip.congestedWaitMillis()) {
         return;
       }
       IntPredicate isLate =

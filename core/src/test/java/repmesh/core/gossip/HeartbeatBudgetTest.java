@@ -46,7 +46,7 @@ class HeartbeatBudgetTest {
     long taken = 0;
     for (long millis = 0; millis < HOUR_MILLIS; millis += everyMillis) {
       if (log.mayBeat(millis, SEATS)) {
-        log.beat(heartbeat);
+        log.beat(heartbeat, 0);
         taken++;
       }
     }

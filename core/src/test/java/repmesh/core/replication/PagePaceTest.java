@@ -36,17 +36,17 @@ class PagePaceTest {
   }
 
   @Test
-  void aNodeThatCannotKeepUpSignsLessOftenUntilItCan() {
+  void aMeshSignsLessOftenWhileOverAFifthOfItCannotKeepUp() {
     post(5_000);
     int prompt = signedMillis.size();
 
-    mesh.node(0).takeForEachFrame(20);
+    mesh.nodes().subList(0, 2).forEach(node -> node.takeForEachFrame(20));
     post(5_000);
     signedMillis.clear();
     post(5_000);
     assertThat(signedMillis).hasSizeLessThan(7);
 
-    mesh.node(0).takeForEachFrame(0);
+    mesh.nodes().forEach(node -> node.takeForEachFrame(0));
     post(30_000);
     signedMillis.clear();
     post(5_000);

@@ -223,7 +223,9 @@ public final class Checkpoints {
   }
 
   private List<Checkpoint.Row> rowsToMake(long turn) {
-    if (follows(turn, GAP_MILLIS, tally -> tally.checkpoint() != null)) {
+    // In a late mesh the next makers have not seen the last checkpoint, nor what came of it.
+    if (turn % (1 + gossip.congestedWaitMillis() / TURN_MILLIS) != 0
+        || follows(turn, GAP_MILLIS, tally -> tally.checkpoint() != null)) {
       return List.of();
     }
     boolean followsAFullOne = follows(turn, FULL_GAP_MILLIS, this::isFull);
@@ -336,7 +338,9 @@ public final class Checkpoints {
     long term = membership.term();
     marks.sync(() -> {
       if (term == membership.term()) {
-        said.add(new Said(endorsement, clock.uptimeMillis() + SAID_MILLIS));
+        said.add(
+            new Said(
+                endorsement, clock.uptimeMillis() + SAID_MILLIS + gossip.congestedGapMillis()));
         hasUrgentEndorsement |= rows.stream().anyMatch(this::isAwaited);
       }
     });

@@ -14,7 +14,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Peers;
-import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.membership.Membership;
@@ -83,9 +82,7 @@ final class Sources {
   /** Whether the node has been silent for so long that all that it sent has spread. */
   boolean isSilent(int node) {
     Heartbeat newest = gossip.newest(node);
-    return newest != null
-        && clock.nowMillis() - newest.stampMillis()
-            > Timing.HEARTBEAT_MILLIS + Timing.SPREAD_MILLIS;
+    return newest != null && clock.nowMillis() - newest.stampMillis() > gossip.silentMillis();
   }
 
   boolean isInReach(int node) {

@@ -1,0 +1,32 @@
+package repmesh.core.gossip;
+
+import java.util.Objects;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.log.Sections;
+
+/**
+ * What a heartbeat says to gossip.
+ *
+ * @param lostUpTo the last of its author's pages that nobody should wait for, or 0
+ * @param gapMillis the gap between pages that its author asks for, or 0
+ */
+record GossipSection(long lostUpTo, long gapMillis) {
+  private static final GossipSection NONE = new GossipSection(0, 0);
+
+  static GossipSection in(Sections sections) {
+    return Objects.requireNonNullElse(
+        sections.get(
+            Sections.Tag.GOSSIP,
+            in -> new GossipSection(in.number(), in.remaining() > 0 ? in.number() : 0)),
+        NONE);
+  }
+
+  byte[] toBytes() {
+    return equals(NONE)
+        ? new byte[0]
+        : ByteWriter.encode(out -> {
+          out.number(lostUpTo);
+          out.number(gapMillis);
+        });
+  }
+}

@@ -1,0 +1,116 @@
+package repmesh.core.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.replication.Writes.is;
+import static repmesh.core.replication.Writes.numbers;
+import static repmesh.core.replication.Writes.verdict;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.testing.Attacks;
+import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
+
+/** Sixteen seats, of which three may lie. Their heartbeats alone take 21 signatures a second. */
+class CongestionTest {
+  private final TestMesh mesh = TestMesh.ready(16, 1);
+  private final List<List<Outcome>> answers = new ArrayList<>();
+  private int prefixes;
+
+  @Test
+  void aMeshThatCannotCheckAllHeartbeatsStaysFreshAndBlocksInTimeAndThenSpeedsUpAgain() {
+    mesh.nodes().forEach(node -> node.checkEachSecond(18));
+    post(20_000);
+    answers.clear();
+    AtomicInteger repeats = count(MessageType.ASK_RECEIPT, MessageType.ASK_FINAL);
+
+    keepsItsPromises(mesh.nodes());
+    assertThat(answers)
+        .filteredOn(it -> !it.isEmpty() && !(it.getFirst() instanceof Outcome.Acknowledged))
+        .hasSizeLessThan(answers.size() / 10);
+    assertThat(repeats).hasValue(0);
+
+    mesh.nodes().forEach(node -> node.checkEachSecond(Double.POSITIVE_INFINITY));
+    post(30_000);
+    assertThat(mesh.nodes()).allMatch(node -> gapAt(node) == 0);
+  }
+
+  @Test
+  void asFewSeatsAsMayLieSlowNobody() {
+    mesh.nodes().subList(0, 3).forEach(node -> node.takeForEachFrame(30));
+    post(20_000);
+
+    assertThat(mesh.node(0).core().status().sync().askedGapMillis()).isPositive();
+    assertThat(mesh.nodes()).allMatch(node -> gapAt(node) == 0);
+  }
+
+  @Test
+  void oneMoreCanSlowTheOthersButNotMakeThemStaleOrLate() {
+    mesh.nodes().subList(0, 4).forEach(node -> node.takeForEachFrame(200));
+    post(20_000);
+    List<TestNode> others = mesh.nodes().subList(4, 16);
+
+    keepsItsPromises(others);
+    assertThat(others).allMatch(node -> gapAt(node) == 2_250);
+  }
+
+  @Test
+  void aSlowNetworkAloneLengthensNoGap() {
+    mesh.delay(600);
+    post(20_000);
+
+    assertThat(mesh.nodes()).allMatch(node -> gapAt(node) == 0);
+  }
+
+  @Test
+  void theRetryOfAPostThatTimedOutJustBeforeItWasStoredAsksNobodyUnlessItsHoldersHaveGone() {
+    mesh.filter((_, to, _) -> to != 0);
+    assertThat(Writes.post(mesh, 0, "key-1", verdict(1))).isInstanceOf(Outcome.NotDurable.class);
+    mesh.filter((_, _, _) -> true);
+    mesh.run(5_000);
+    AtomicInteger questions = count(MessageType.STORE, MessageType.ASK_RECEIPT);
+    assertThat(Writes.post(mesh, 0, "key-1", verdict(1))).isEqualTo(numbers(1, 1));
+    assertThat(questions).hasValue(0);
+
+    mesh.nodes().subList(1, 16).forEach(TestNode::kill);
+    mesh.run(100);
+    assertThat(Writes.post(mesh, 0, "key-1", verdict(1))).isInstanceOf(Outcome.NotDurable.class);
+  }
+
+  private void keepsItsPromises(List<TestNode> nodes) {
+    for (int i = 0; i < 6; i++) {
+      Entry first = verdict(prefixes);
+      for (int second = 0; second < 10; second++) {
+        post(1_000);
+        assertThat(nodes).allMatch(Attacks::isFresh);
+      }
+      assertThat(nodes).allMatch(node -> node.stateOf(first.prefix()) == State.BLOCK);
+    }
+  }
+
+  private void post(long millis) {
+    for (long left = millis; left > 0; left -= 250) {
+      Entry entry = verdict(prefixes++);
+      mesh.nodes().forEach(node -> answers.add(node.post(null, entry)));
+      mesh.run(250);
+    }
+  }
+
+  private AtomicInteger count(MessageType one, MessageType other) {
+    var count = new AtomicInteger();
+    mesh.filter((_, _, frame) -> {
+      count.addAndGet(is(one, frame) || is(other, frame) ? 1 : 0);
+      return true;
+    });
+    return count;
+  }
+
+  private static long gapAt(TestNode node) {
+    return node.core().status().sync().congestedGapMillis();
+  }
+}

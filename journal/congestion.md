@@ -1,0 +1,1 @@
+# A late mesh signs less often
