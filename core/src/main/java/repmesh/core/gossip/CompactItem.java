@@ -22,24 +22,22 @@ import repmesh.core.roster.Verifier;
  * A heartbeat and any page of it, as a witness relays them: without the run key, and without the
  * bytes that the signature carries.
  *
- * @param rest of the page's {@linkplain Page#body body}. A heartbeat alone has none, and its
- *     signature carries its head
+ * @param number of the page, or 0 for a heartbeat alone, whose signature carries its head
+ * @param rest of the page's {@linkplain Page#body body}
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared.
 public record CompactItem(
-    int reporter, long stampMillis, Sections sections, byte[] signature, byte @Nullable [] rest) {
+    int reporter, long stampMillis, long number, Sections sections, byte[] signature, byte[] rest) {
   /** It opens only if the signature carries what it should. */
   public static CompactItem of(SignedHead signed, @Nullable Page page, Sections sections) {
-    byte[] body = page == null ? null : Page.body(page.header(), page.content());
+    byte[] body = page == null ? new byte[0] : Page.body(page.header(), page.content());
     return new CompactItem(
         signed.reporter(),
         signed.stampMillis(),
+        page == null ? 0 : page.number(),
         sections,
         signed.signature(),
-        body == null
-            ? null
-            : Arrays.copyOfRange(
-                body, Math.min(body.length, RunSigner.CARRIED_BYTES), body.length));
+        Arrays.copyOfRange(body, Math.min(body.length, RunSigner.CARRIED_BYTES), body.length));
   }
 
   /** The item, checked, or null. That may be no forgery: it could be under another run key. */
@@ -59,14 +57,15 @@ public record CompactItem(
   }
 
   private Item itemOf(byte[] carried, RunKey key) {
-    if (rest == null) {
+    if (number == 0) {
       return new Item(signed(Head.read(new ByteReader(carried)), key), null, sections);
     }
     byte[] body = Arrays.copyOf(carried, carried.length + rest.length);
     System.arraycopy(rest, 0, body, carried.length, rest.length);
     Page page = Page.readBody(new ByteReader(body), header -> signed(header.head(), key));
     ByteReader.require(
-        page.reporter() == reporter && page.stampMillis() == stampMillis, "another page");
+        page.reporter() == reporter && page.stampMillis() == stampMillis && page.number() == number,
+        "another page");
     return Item.of(page, sections);
   }
 
@@ -75,7 +74,7 @@ public record CompactItem(
   }
 
   int wireBytes() {
-    return RunSigner.BYTES + (rest == null ? 0 : rest.length) + sections.bytes().length;
+    return RunSigner.BYTES + rest.length + sections.bytes().length;
   }
 
   /** Stamps are written as their age at the newest. */
@@ -91,9 +90,10 @@ public record CompactItem(
           return new CompactItem(
               reporter,
               stampMillis,
+              in.number(),
               run.read(in),
               in.raw(RunSigner.BYTES),
-              in.optional(ByteReader::bytes));
+              in.bytes());
         });
   }
 
@@ -106,9 +106,10 @@ public record CompactItem(
         (item, _) -> {
           out.number(item.reporter);
           out.number(newestMillis - item.stampMillis);
+          out.number(item.number);
           run.write(item.sections, out);
           out.raw(item.signature);
-          out.optional(item.rest, (rest, _) -> out.bytes(rest));
+          out.bytes(item.rest);
         });
   }
 }

@@ -62,17 +62,34 @@ final class Relayer {
         hear(peer, item, ItemIntake.Source.RELAYED, item.wireBytes());
       }
     }
-    for (CompactItem compact : relay.compact()) {
-      int bytes = compact.wireBytes();
-      Item item =
-          skips(peer, compact.reporter(), compact.stampMillis(), bytes)
-              ? null
-              : compactItems.openOrWant(compact);
-      if (item != null && hear(peer, item, ItemIntake.Source.OPENED, bytes)) {
-        peers.refund(peer, bytes);
-      }
-    }
+    relay.compact().forEach(compact -> hear(peer, compact));
     compactItems.askForWanted(peer);
+  }
+
+  private void hear(int peer, CompactItem compact) {
+    int bytes = compact.wireBytes();
+    if (skips(peer, compact.reporter(), compact.stampMillis(), bytes)) {
+      return;
+    }
+    if (isCopy(compact)) {
+      noteRelayed(peer, compact.reporter(), compact.stampMillis(), compact.number(), bytes);
+      return;
+    }
+    Item item = compactItems.openOrWant(compact);
+    if (item != null && hear(peer, item, ItemIntake.Source.OPENED, bytes)) {
+      peers.refund(peer, bytes);
+    }
+  }
+
+  /** A node that is behind has pulled much of what is relayed, and must not check it twice. */
+  private boolean isCopy(CompactItem item) {
+    if (!holdings.logs().followsHeartbeats(item.reporter())
+        || item.stampMillis() > holdings.logs().newestMillis(item.reporter())) {
+      return false;
+    }
+    SignedHead held = holdings.signedAt(item.reporter(), item.number());
+    return item.number() == 0
+        || (held != null && Arrays.equals(held.signature(), item.signature()));
   }
 
   /** What comes from its author is owed to the cell. */
@@ -99,24 +116,33 @@ final class Relayer {
   /** Tells whether it was new. */
   private boolean hear(int peer, Item item, ItemIntake.Source source, int bytes) {
     boolean isNew = intake.take(peer, item, source);
-    // Or any peer could pose as a slow relay, for which a node that is behind would wait.
-    if ((peer == item.reporter() || routes.isSeatOfOwnCell(peer))
-        && holdings.logs().relayed(item.reporter(), item.signed().stampMillis())) {
-      links.broughtNews(peer, bytes);
-    }
     Page page = item.page();
-    if (page != null && peer != item.reporter() && routes.isSeatOfOwnCell(peer)) {
-      // A copy that was not needed has not been checked.
-      Page heard = holdings.cache().get(page.reporter(), page.number());
-      if (heard != null) {
-        listener.relayed(heard);
-      }
-    }
+    noteRelayed(
+        peer,
+        item.reporter(),
+        item.signed().stampMillis(),
+        page == null ? 0 : page.number(),
+        bytes);
     boolean isOwed = peer == item.reporter() && (peer != peers.self() || routes.isOwnWitness());
     if (isOwed && (isFirstRelay(item) || isNew)) {
       enqueue(peer, item);
     }
     return isNew;
+  }
+
+  private void noteRelayed(int peer, int author, long stampMillis, long page, int bytes) {
+    // Or any peer could pose as a slow relay, for which a node that is behind would wait.
+    if ((peer == author || routes.isSeatOfOwnCell(peer))
+        && holdings.logs().relayed(author, stampMillis)) {
+      links.broughtNews(peer, bytes);
+    }
+    if (page > 0 && peer != author && routes.isSeatOfOwnCell(peer)) {
+      // A copy that was not needed has not been checked.
+      Page heard = holdings.cache().get(author, page);
+      if (heard != null) {
+        listener.relayed(heard);
+      }
+    }
   }
 
   void hurry() {

@@ -206,6 +206,27 @@ class CompactItemsTest {
   }
 
   @Test
+  void aCopyIsNotCheckedAgain() {
+    var mesh = TestMesh.ready(SEATS, 6);
+    int author = relayedTo(mesh, 0);
+    int witness = witnessOf(mesh, 0, author);
+    var bundles = new ArrayList<byte[]>();
+    mesh.filter((from, to, frame) ->
+        from != witness
+            || to != 0
+            || MessageType.of(frame) != MessageType.RELAY
+            || bundles.add(frame));
+    mesh.node(author).post(null, PageSigner.accusation(1));
+    mesh.run(2_000);
+    long before = mesh.node(0).signaturesChecked();
+
+    List.copyOf(bundles).forEach(frame -> mesh.node(0).core().receive(witness, frame));
+
+    assertThat(bundles).flatMap(CompactItemsTest::compactIn).anyMatch(it -> it.number() == 1);
+    assertThat(mesh.node(0).signaturesChecked()).isEqualTo(before);
+  }
+
+  @Test
   void aForgedCompactItemIsNotHeard() {
     var mesh = TestMesh.ready(SEATS, 5);
     int author = relayedTo(mesh, 0);

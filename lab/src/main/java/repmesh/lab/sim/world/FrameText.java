@@ -63,8 +63,7 @@ final class FrameText {
 
   private static String ofCompact(CompactItem item) {
     return "%s %d at %s"
-        .formatted(
-            item.rest() == null ? "head" : "page", item.reporter(), time(item.stampMillis()));
+        .formatted(item.number() == 0 ? "head" : "page", item.reporter(), time(item.stampMillis()));
   }
 
   private static String ofItem(Item item) {
