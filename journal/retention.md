@@ -41,3 +41,9 @@ A step of the time costs each log a sync and half a volume of zeros. At steps of
 - `lab/cases/logs/retention.py` has six processes, and searches every byte of their data folders for the expired entries.
 
 The simulator's sweeps set no retention, and `model/logs.pml` has none.
+
+## Run keys in volumes
+
+A page under [a run key](page-keys.md) carries that key, which is 352 bytes. The pages that join a volume together now share one record of it. In the rig among 300 seats, a page then takes 469 bytes besides its entries and request keys, in place of 805. For 677 logs at 1.5 pages a second, that saves 11 TB a year.
+
+The key is not kept once for each volume, or for each store: one rotten record would then cost thousands of pages, and a writer would have to know what the file has. Once for each batch costs 4 bytes a page.

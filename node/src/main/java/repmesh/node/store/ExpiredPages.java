@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.MalformedException;
@@ -74,11 +75,11 @@ final class ExpiredPages {
     var mayGo = new TreeMap<Long, Boolean>();
     volumes.visit(
         volume,
-        (item, _) -> {
+        SharedRunKeys.wholePages((item, _) -> {
           long number = item.label().number();
           boolean isDue = number <= lastPage && isBefore(item.content(), order);
           mayGo.merge(number, isDue, Boolean::logicalAnd);
-        });
+        }));
     long through = mayGo.keySet().stream().takeWhile(mayGo::get).reduce(0L, Math::max);
     // The page that the core has proved may be a later record, in the journal.
     byte[] later = through == 0 ? null : vault.getUnshelved(log, through);
@@ -87,7 +88,7 @@ final class ExpiredPages {
     }
     volumes.markExpired(log, through);
     if (through < mayGo.lastKey()) {
-      volumes.eraseThrough(volume, through);
+      eraseThrough(volume, through);
       return false;
     }
     volumes.delete(volume);
@@ -101,9 +102,35 @@ final class ExpiredPages {
     for (Volume volume = new Volume(PageIndex.FIRST_SHELF + log, 0);
         (volume = next(volume)) != null && volumes.firstPageOf(volume) <= lastPlace;
         count++) {
-      volumes.eraseThrough(volume, lastPlace);
+      eraseThrough(volume, lastPlace);
     }
     return count;
+  }
+
+  /** Deletes the pages of a volume up to that one, and the volume if it has no others. */
+  private void eraseThrough(Volume volume, long page) throws IOException {
+    var ends = new TreeMap<Long, Long>();
+    var hasOthers = new AtomicBoolean();
+    volumes.visit(
+        volume,
+        (item, offset) -> {
+          var before = ends.lastEntry();
+          boolean touches = before != null && before.getValue() >= offset;
+          if (item.label().isPage() && item.label().number() <= page) {
+            ends.put(touches ? before.getKey() : offset, offset + item.size());
+            return;
+          }
+          hasOthers.compareAndSet(false, item.label().isPage());
+          // A record from before the upgrade is read as a byte longer than it is.
+          if (touches) {
+            ends.put(before.getKey(), offset);
+          }
+        });
+    if (!hasOthers.get()) {
+      volumes.delete(volume);
+    } else if (!ends.isEmpty()) {
+      volumes.erase(volume, ends);
+    }
   }
 
   private @Nullable Volume firstOf(int log) {

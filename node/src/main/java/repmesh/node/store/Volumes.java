@@ -10,9 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.table.Salt;
@@ -161,8 +161,7 @@ final class Volumes {
     }
     byte[] page;
     try {
-      page =
-          read(pathOf(volume), place * StoredRecord.ALIGNMENT, RecordLabel.page(reporter, number));
+      page = readPage(pathOf(volume), place * StoredRecord.ALIGNMENT, reporter, number);
     } catch (NoSuchFileException _) {
       index(volume, new Places());
       return null;
@@ -245,11 +244,12 @@ final class Volumes {
       store.makeFolder(folder);
       store.makeFolder(log.path);
     }
+    List<StoredRecord> records = SharedRunKeys.share(pages);
     long offset;
     try (RecordFile file = openToAdd(volume)) {
       offset = file.end();
       try {
-        file.write(pages, offset);
+        file.write(records, offset);
         file.sync();
         if (!isNamed) {
           store.drive().syncFolder(log.path);
@@ -262,7 +262,7 @@ final class Volumes {
         throw e;
       }
     }
-    added(volume, pages, offset);
+    added(volume, records, offset);
   }
 
   /** In an archive the name is no mere hint: only it shows that a short volume is damaged. */
@@ -318,42 +318,18 @@ final class Volumes {
     }
   }
 
-  /**
-   * Deletes the pages of a volume up to that one. If later ones stay, it overwrites the others with
-   * zeros, so that no page which is kept moves.
-   */
-  void eraseThrough(Volume volume, long page) throws IOException {
-    var ends = new TreeMap<Long, Long>();
-    var staying = new AtomicBoolean();
-    visit(
-        volume,
-        (item, offset) -> {
-          var before = ends.lastEntry();
-          boolean touches = before != null && before.getValue() >= offset;
-          if (item.label().number() <= page) {
-            ends.put(touches ? before.getKey() : offset, offset + item.size());
-            return;
-          }
-          staying.set(true);
-          // A record from before the upgrade is read as a byte longer than it is.
-          if (touches) {
-            ends.put(before.getKey(), offset);
-          }
-        });
-    if (!staying.get()) {
-      delete(volume);
-    } else if (!ends.isEmpty()) {
-      synchronized (this) {
-        logOf(volume.reporter).lastErased = volume.number;
+  /** Overwrites records with zeros, so that no page which stays moves. The ends are by starts. */
+  void erase(Volume volume, Map<Long, Long> ends) throws IOException {
+    synchronized (this) {
+      logOf(volume.reporter).lastErased = volume.number;
+    }
+    try (RecordFile file = store.open(pathOf(volume), WRITE)) {
+      for (var run : ends.entrySet()) {
+        file.erase(run.getKey(), run.getValue());
       }
-      try (RecordFile file = store.open(pathOf(volume), WRITE)) {
-        for (var run : ends.entrySet()) {
-          file.erase(run.getKey(), run.getValue());
-        }
-        file.sync();
-      } finally {
-        scrub(volume);
-      }
+      file.sync();
+    } finally {
+      scrub(volume);
     }
   }
 
@@ -392,7 +368,7 @@ final class Volumes {
     indexed.remove(volume);
   }
 
-  private synchronized void added(Volume volume, List<StoredRecord> pages, long start) {
+  private synchronized void added(Volume volume, List<StoredRecord> records, long start) {
     Places places = isPresent(volume) ? indexed.getAndMoveToLast(volume) : new Places();
     if (places == null) {
       // Reading the volume finds the new pages along with the rest.
@@ -400,9 +376,11 @@ final class Volumes {
       return;
     }
     long offset = start;
-    for (StoredRecord page : pages) {
-      places.put(page.label().number(), (int) (offset / StoredRecord.ALIGNMENT));
-      offset += page.size();
+    for (StoredRecord item : records) {
+      if (item.label().isPage()) {
+        places.put(item.label().number(), (int) (offset / StoredRecord.ALIGNMENT));
+      }
+      offset += item.size();
     }
     index(volume, places);
   }
@@ -430,6 +408,17 @@ final class Volumes {
     failure = pathOf(volume) + " cannot be opened or read, and the log says why. " + advice;
   }
 
+  private byte @Nullable [] readPage(Path path, long offset, int reporter, long number)
+      throws IOException {
+    byte[] content = read(path, offset, RecordLabel.page(reporter, number));
+    int distance = content == null ? 0 : SharedRunKeys.distanceToKey(reporter, content);
+    if (content == null || distance == 0) {
+      return content;
+    }
+    byte[] key = read(path, offset - distance, SharedRunKeys.KEY);
+    return key == null ? null : SharedRunKeys.withKey(content, key);
+  }
+
   private byte @Nullable [] read(Path path, long offset, RecordLabel label) throws IOException {
     Optional<byte[]> found =
         reads.run(
@@ -451,12 +440,13 @@ final class Volumes {
     try {
       return reads.run(progress -> {
         try (RecordFile file = store.open(path, READ)) {
-          file.scan((item, offset) -> {
-            progress.run();
-            if (volumeOf(item.label().reporter(), item.label().number()).equals(volume)) {
-              places.put(item.label().number(), (int) (offset / StoredRecord.ALIGNMENT));
-            }
-          });
+          file.scan(
+              SharedRunKeys.wholePages((item, offset) -> {
+                progress.run();
+                if (volumeOf(item.label().reporter(), item.label().number()).equals(volume)) {
+                  places.put(item.label().number(), (int) (offset / StoredRecord.ALIGNMENT));
+                }
+              }));
         }
         return places;
       });
