@@ -180,6 +180,11 @@ public final class Gossip {
     }
   }
 
+  /** Whether a bundle for the cell waits for its time, which {@link #poll} has given. */
+  public boolean hasBundle() {
+    return relayer.hasBundle();
+  }
+
   /** The next poll sends the bundle that has gathered for the cell. */
   public void relayNow() {
     relayer.hurry();

@@ -145,6 +145,10 @@ final class Relayer {
     }
   }
 
+  boolean hasBundle() {
+    return bundleBytes > 0;
+  }
+
   void hurry() {
     dueMillis = 0;
   }

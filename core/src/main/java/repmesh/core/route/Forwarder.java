@@ -2,7 +2,9 @@ package repmesh.core.route;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Peers;
@@ -24,7 +26,6 @@ final class Forwarder {
   private final ForwardBudget writes = new ForwardBudget(4);
   private final ForwardBudget polls = new ForwardBudget(4);
   private final Int2ObjectMap<Gathering> waiting = new Int2ObjectLinkedOpenHashMap<>();
-  private long dueMillis = Long.MAX_VALUE;
 
   Forwarder(Peers peers, Membership membership, Clock clock) {
     this.peers = peers;
@@ -77,7 +78,6 @@ final class Forwarder {
         peers.charge(sender, bytes);
         boolean isCellReceipt = isCellmate && type == MessageType.RECEIPT;
         gathering.add(tagged.from(sender), isCellReceipt, seats(), nowMillis);
-        dueMillis = Math.min(dueMillis, gathering.dueMillis());
       }
     }
   }
@@ -87,17 +87,18 @@ final class Forwarder {
     waiting.values().removeIf(it -> it.isIdle(clock.uptimeMillis()));
   }
 
-  /** Returns when to call again. */
-  long poll() {
+  /** Returns when to call again, for the nodes whose frames do not wait for a bundle. */
+  long poll(IntPredicate awaitsBundle) {
     long nowMillis = clock.uptimeMillis();
-    if (nowMillis >= dueMillis) {
-      dueMillis = Long.MAX_VALUE;
-      waiting.forEach((to, gathering) -> {
-        if (nowMillis >= gathering.dueMillis()) {
-          gathering.take(seats(), nowMillis).forEach(it -> peers.send(to, it));
-        }
+    long dueMillis = Long.MAX_VALUE;
+    for (var each : Int2ObjectMaps.fastIterable(waiting)) {
+      Gathering gathering = each.getValue();
+      int to = each.getIntKey();
+      if (gathering.dueMillis() > nowMillis) {
         dueMillis = Math.min(dueMillis, gathering.dueMillis());
-      });
+      } else if (!awaitsBundle.test(to)) {
+        gathering.take(seats(), nowMillis).forEach(it -> peers.send(to, it));
+      }
     }
     return dueMillis;
   }

@@ -231,8 +231,10 @@ public final class Router {
 
   /** Sends what has gathered, and returns the uptime at which to call again at the latest. */
   public long poll() {
-    tagged.flush();
-    return forwarder.poll();
+    // What is for a cellmate shares the packet of the next bundle.
+    IntPredicate awaitsBundle = gossip.hasBundle() ? it -> cellOfSeat(it) == ownCell() : _ -> false;
+    tagged.flush(awaitsBundle);
+    return forwarder.poll(awaitsBundle);
   }
 
   private void onForward(int peer, Forward forward) {

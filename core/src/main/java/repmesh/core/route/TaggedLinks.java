@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Tagging.Tagger;
 import repmesh.core.host.Timing;
@@ -52,9 +53,14 @@ final class TaggedLinks {
     }
   }
 
-  void flush() {
-    unsent.forEach((via, frames) -> Forward.all(false, frames).forEach(it -> peers.send(via, it)));
-    unsent.clear();
+  void flush(IntPredicate awaitsBundle) {
+    unsent.forEach((via, frames) -> {
+      if (!awaitsBundle.test(via)) {
+        Forward.all(false, frames).forEach(it -> peers.send(via, it));
+        frames.clear();
+      }
+    });
+    unsent.values().removeIf(List::isEmpty);
   }
 
   /** Whether the frame is its sender's, recent, and newer than any before. */
