@@ -64,17 +64,14 @@ final class RecordFile implements AutoCloseable {
     var buffer = ByteBuffer.allocate((int) Math.min(total, CALL_BYTES));
     long written = offset;
     for (StoredRecord item : items) {
-      if (item.size() < buffer.remaining()) {
-        item.encode(buffer, mark, written + buffer.position());
-        continue;
-      }
-      byte[] encoded = item.encode(mark, written + buffer.position());
-      for (int done = 0; done < encoded.length; ) {
-        int part = Math.min(encoded.length - done, buffer.remaining());
-        buffer.put(encoded, done, part);
-        done += part;
-        if (!buffer.hasRemaining()) {
-          written = flush(buffer, written);
+      for (byte[] piece : item.pieces(mark, written + buffer.position())) {
+        for (int done = 0; done < piece.length; ) {
+          int part = Math.min(piece.length - done, buffer.remaining());
+          buffer.put(piece, done, part);
+          done += part;
+          if (!buffer.hasRemaining()) {
+            written = flush(buffer, written);
+          }
         }
       }
     }

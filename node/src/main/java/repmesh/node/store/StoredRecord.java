@@ -3,6 +3,7 @@ package repmesh.node.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.legacy.LegacyValues;
@@ -21,7 +22,6 @@ record StoredRecord(RecordLabel label, byte[] content) {
   static final int MAX_BYTES = 64 << 20;
 
   private static final long MAX_PAGE_NUMBER = (1L << 48) - 1;
-  private static final byte[] PADDING = new byte[ALIGNMENT];
   private static final int CHECKSUM_AT = 8;
   private static final int LENGTH_AT = 12;
 
@@ -41,18 +41,21 @@ record StoredRecord(RecordLabel label, byte[] content) {
 
   byte[] encode(long mark, long offset) {
     var out = ByteBuffer.allocate(size());
-    encode(out, mark, offset);
+    pieces(mark, offset).forEach(out::put);
     return out.array();
   }
 
-  void encode(ByteBuffer out, long mark, long offset) {
+  /** The header, the content itself, which may be too large to copy, and the padding. */
+  List<byte[]> pieces(long mark, long offset) {
     byte[] name = label.nameBytes();
     int length = HEADER_BYTES + name.length + content.length;
-    int start = out.position();
-    out.putLong(mark).putInt(0).putInt(length).putInt(label.reporter());
-    out.putLong(label.isPage() ? label.number() : name.length).put(name).put(content);
-    out.put(PADDING, 0, (int) align(length) - length);
-    out.putInt(start + CHECKSUM_AT, checksum(out.slice(start, length), offset));
+    var header = ByteBuffer.allocate(HEADER_BYTES + name.length);
+    header.putLong(mark).putInt(0).putInt(length).putInt(label.reporter());
+    header.putLong(label.isPage() ? label.number() : name.length).put(name);
+    CRC32C sum = sumOf(header, offset);
+    sum.update(content);
+    header.putInt(CHECKSUM_AT, (int) sum.getValue());
+    return List.of(header.array(), content, new byte[(int) align(length) - length]);
   }
 
   /** The length of the record that seems to start at {@code at}, or 0 if none does. */
@@ -79,7 +82,7 @@ record StoredRecord(RecordLabel label, byte[] content) {
   }
 
   private static @Nullable StoredRecord decode(ByteBuffer bytes, long offset) {
-    if (bytes.getInt(CHECKSUM_AT) != checksum(bytes, offset)) {
+    if (bytes.getInt(CHECKSUM_AT) != (int) sumOf(bytes, offset).getValue()) {
       return null;
     }
     bytes.position(LENGTH_AT + Integer.BYTES);
@@ -104,10 +107,10 @@ record StoredRecord(RecordLabel label, byte[] content) {
   }
 
   /** Covers the offset too, so that a write that landed in the wrong place is no record. */
-  private static int checksum(ByteBuffer record, long offset) {
+  private static CRC32C sumOf(ByteBuffer record, long offset) {
     var crc = new CRC32C();
     crc.update(ByteBuffer.allocate(Long.BYTES).putLong(0, offset));
     crc.update(record.slice(LENGTH_AT, record.limit() - LENGTH_AT));
-    return (int) crc.getValue();
+    return crc;
   }
 }
