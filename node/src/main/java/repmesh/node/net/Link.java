@@ -224,6 +224,7 @@ final class Link {
       return;
     }
     writing = true;
+    traffic.writes++;
     writtenMillis = uptimeMillis;
     Transport.delayAcknowledgement(channel);
     channel

@@ -186,6 +186,7 @@ public final class Network implements PeerLinks, AutoCloseable {
         Map.entry("connections_refused_total", traffic.connectionsRefused),
         Map.entry("link_received_bytes_total", traffic.bytesIn),
         Map.entry("link_sent_bytes_total", traffic.bytesOut),
+        Map.entry("link_writes_total", traffic.writes),
         Map.entry("messages_received_total", traffic.messagesIn),
         Map.entry("messages_dropped_total", traffic.messagesDropped),
         Map.entry("messages_shed_total", traffic.messagesShed),

@@ -8,6 +8,7 @@ final class Traffic {
   long bytesIn;
   long bytesInAtLastTurn;
   long bytesOut;
+  long writes;
   long messagesIn;
 
   /** By the tags of their kinds. */
