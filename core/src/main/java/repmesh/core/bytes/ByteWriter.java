@@ -66,7 +66,9 @@ public final class ByteWriter {
 
   public <T> void list(Collection<T> items, BiConsumer<T, ByteWriter> write) {
     number(items.size());
-    items.forEach(item -> write.accept(item, this));
+    if (!items.isEmpty()) {
+      items.forEach(item -> write.accept(item, this));
+    }
   }
 
   public <T> void optional(@Nullable T item, BiConsumer<T, ByteWriter> write) {
@@ -85,9 +87,19 @@ public final class ByteWriter {
     return size == buffer.length ? buffer : Arrays.copyOf(buffer, size);
   }
 
+  /** Empties it, and keeps its room for the next use. */
+  public ByteWriter cleared() {
+    buffer = size == buffer.length ? new byte[size + 1] : buffer;
+    size = 0;
+    return this;
+  }
+
+  public void copyTo(int from, byte[] target, int at, int length) {
+    System.arraycopy(buffer, from, target, at, length);
+  }
+
   /** Of all that was written. */
-  public Hash hash() {
-    MessageDigest digest = Hash.digest();
+  public Hash hash(MessageDigest digest) {
     digest.update(buffer, 0, size);
     return Hash.read(new ByteReader(digest.digest()));
   }

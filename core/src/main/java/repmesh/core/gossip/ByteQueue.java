@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import repmesh.core.bytes.ByteWriter;
 
 /**
  * Bytes that leave in the order in which they came. Its segments are used again, so what lives for
@@ -19,18 +20,18 @@ final class ByteQueue {
   private long end;
 
   /** Returns their position. */
-  long add(byte[] bytes) {
-    for (int done = 0; done < bytes.length; ) {
+  long add(ByteWriter bytes) {
+    for (int done = 0; done < bytes.size(); ) {
       int at = (int) (end % SEGMENT_BYTES);
       if (at == 0) {
         segments.add(spares.isEmpty() ? new byte[SEGMENT_BYTES] : spares.pop());
       }
-      int length = Math.min(bytes.length - done, SEGMENT_BYTES - at);
-      System.arraycopy(bytes, done, segments.getLast(), at, length);
+      int length = Math.min(bytes.size() - done, SEGMENT_BYTES - at);
+      bytes.copyTo(done, segments.getLast(), at, length);
       done += length;
       end += length;
     }
-    return end - bytes.length;
+    return end - bytes.size();
   }
 
   long end() {

@@ -35,6 +35,7 @@ final class PageCache {
   private final Int2ObjectMap<PagesByNumber> logs = new Int2ObjectOpenHashMap<>();
   private final Deque<Moment> moments = new ArrayDeque<>();
   private final ByteQueue encoded = new ByteQueue();
+  private final ByteWriter scratch = new ByteWriter();
   private long firstKept;
 
   /** It is mostly asked for at once, as the page that was relayed. */
@@ -49,11 +50,11 @@ final class PageCache {
   }
 
   void add(Page page, long uptimeMillis) {
-    var out = new ByteWriter(Item.wireBytes(page));
+    ByteWriter out = scratch.cleared();
     page.signed().write(out);
     int headLength = out.size();
     Page.writeBody(page.header(), page.content(), out);
-    long position = encoded.add(out.toBytes());
+    long position = encoded.add(out);
     if (moments.isEmpty() || moments.getLast().uptimeMillis < uptimeMillis) {
       moments.add(new Moment(uptimeMillis, position));
     }

@@ -1,5 +1,6 @@
 package repmesh.core.gossip;
 
+import java.security.MessageDigest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
@@ -33,6 +34,8 @@ final class SavedPages {
   private final Membership membership;
   private final Signatures signatures;
   private final Hash secret;
+  private final ByteWriter scratch = new ByteWriter();
+  private final MessageDigest digest = Hash.digest();
   private long firstSegment;
   private long firstAwaitedSegment;
 
@@ -54,8 +57,8 @@ final class SavedPages {
     add(page, recordOf(page, 0), nowMillis);
   }
 
-  private static byte[] recordOf(Page page, long tag) {
-    var out = new ByteWriter(Item.wireBytes(page));
+  private byte[] recordOf(Page page, long tag) {
+    ByteWriter out = scratch.cleared();
     new StoredPage(page, List.of()).write(out);
     out.fixed64(tag);
     return out.toBytes();
@@ -124,10 +127,10 @@ final class SavedPages {
   }
 
   private long tagOf(Page page) {
-    var out = new ByteWriter(256 + page.signed().signatureBytes());
+    ByteWriter out = scratch.cleared();
     membership.directory().get(page.reporter()).key().write(out);
     page.signed().write(out);
     secret.write(out);
-    return Hash.of(out.toBytes()).a();
+    return out.hash(digest).a();
   }
 }

@@ -84,7 +84,7 @@ public record PageHeader(
     }
     var out = new ByteWriter();
     write(out);
-    return new Head(number, out.hash());
+    return new Head(number, out.hash(Hash.digest()));
   }
 
   /** Whether the page was signed before disk version 9. Such pages come first in their log. */

@@ -8,13 +8,18 @@ import repmesh.core.host.Shelf;
 
 /** The pages on this node's disk. Only pages whose signatures were checked are put here. */
 public record PageStore(Shelf shelf, Consumer<StoredPage> afterPut) {
+  private static final int HEADER_BYTES = 256;
+
   public PageStore(Shelf shelf) {
     this(shelf, _ -> {});
   }
 
   /** In place of any with that number. It is durable after the disk's next sync. */
   public void put(StoredPage stored) {
-    shelf.put(stored.page().reporter(), stored.page().number(), ByteWriter.encode(stored::write));
+    Page page = stored.page();
+    var out = new ByteWriter(page.content().length + page.signed().signatureBytes() + HEADER_BYTES);
+    stored.write(out);
+    shelf.put(page.reporter(), page.number(), out.toBytes());
     afterPut.accept(stored);
   }
 

@@ -1,9 +1,8 @@
 package repmesh.core.membership;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.IntToLongFunction;
-import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 
 /** How many seats it takes, of the N that count, when f of them may lie. */
@@ -30,9 +29,9 @@ public final class Quorums {
 
   /** The highest figure that {@code count} of the seats have reached. */
   public static long reachedBy(int count, Roster roster, IntToLongFunction figureOfSeat) {
-    List<Reporter> seats = roster.seats();
+    IntList seats = roster.seatNumbers();
     long[] figures = new long[seats.size()];
-    Arrays.setAll(figures, i -> figureOfSeat.applyAsLong(seats.get(i).number()));
+    Arrays.setAll(figures, i -> figureOfSeat.applyAsLong(seats.getInt(i)));
     Arrays.sort(figures);
     return figures[figures.length - count];
   }

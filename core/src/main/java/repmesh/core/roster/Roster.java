@@ -1,5 +1,6 @@
 package repmesh.core.roster;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -31,6 +32,7 @@ public final class Roster {
   private final List<Reporter> rows;
   private final List<Reporter> listed;
   private final List<Reporter> seats;
+  private final IntList seatNumbers;
   private final Hash meshId;
 
   /** When each seat began to count, retired ones too, in order. */
@@ -59,6 +61,7 @@ public final class Roster {
     this.rows = List.copyOf(rows);
     this.listed = rows.stream().filter(row -> !row.retired()).toList();
     this.seats = listed.stream().filter(Reporter::isSeated).toList();
+    this.seatNumbers = IntList.of(seats.stream().mapToInt(Reporter::number).toArray());
     this.meshId = charter.meshId();
     this.madeMillis =
         rows.stream()
@@ -214,6 +217,11 @@ public final class Roster {
   /** The current key of each seat that counts. */
   public List<Reporter> seats() {
     return seats;
+  }
+
+  /** Of the same, for loops that would miss the cache at each. */
+  public IntList seatNumbers() {
+    return seatNumbers;
   }
 
   /** Whether that number is the current key of a seat that counts. */

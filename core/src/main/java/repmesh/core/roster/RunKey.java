@@ -64,7 +64,7 @@ public final class RunKey {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof RunKey key && Arrays.equals(bytes, key.bytes);
+    return this == other || (other instanceof RunKey key && Arrays.equals(bytes, key.bytes));
   }
 
   @Override

@@ -21,12 +21,12 @@ public final class RunKeys {
   private static final long AGREEMENT_GAP_MILLIS = Timing.SPREAD_MILLIS;
 
   private static final class Named {
-    Key key;
+    RunKey key;
     long sinceMillis;
     @Nullable Tagger tagger;
     long agreeAtMillis = Long.MIN_VALUE;
 
-    Named(Key key, long sinceMillis) {
+    Named(RunKey key, long sinceMillis) {
       this.sinceMillis = sinceMillis;
       this.key = key;
     }
@@ -52,11 +52,10 @@ public final class RunKeys {
 
   /** Takes a node's newest heartbeat, and tells whether that node has started again. */
   public boolean heard(Heartbeat heartbeat) {
-    RunKey runKey = heartbeat.signed().runKey();
-    if (runKey == null) {
+    RunKey key = heartbeat.signed().runKey();
+    if (key == null) {
       return false;
     }
-    Key key = runKey.agreement();
     Named known =
         named.computeIfAbsent(heartbeat.reporter(), _ -> new Named(key, clock.uptimeMillis()));
     if (known.key.equals(key)) {
@@ -83,7 +82,7 @@ public final class RunKeys {
     if (known.tagger == null && clock.uptimeMillis() >= known.agreeAtMillis) {
       known.agreeAtMillis =
           Math.max(known.agreeAtMillis + AGREEMENT_GAP_MILLIS, clock.uptimeMillis());
-      known.tagger = tagging.agree(privateKey, known.key);
+      known.tagger = tagging.agree(privateKey, known.key.agreement());
     }
     return known.tagger;
   }
