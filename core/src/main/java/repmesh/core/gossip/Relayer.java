@@ -18,6 +18,9 @@ import repmesh.core.wire.MessageType;
 final class Relayer {
   private static final int BUNDLE_BYTES = 256 << 10;
 
+  /** Fewer pages would else take as many packets. */
+  private static final int BUNDLES_PER_CONGESTED_GAP = 8;
+
   private final Peers peers;
   private final Membership membership;
   private final Routes routes;
@@ -157,7 +160,9 @@ final class Relayer {
   long poll(long uptimeMillis) {
     if (bundleBytes > 0 && uptimeMillis >= dueMillis) {
       flush();
-      dueMillis = uptimeMillis + Timing.bundleMillis(membership.directory().roster().seatCount());
+      long usualMillis = Timing.bundleMillis(membership.directory().roster().seatCount());
+      long congestedMillis = holdings.logs().congestion().gapMillis() / BUNDLES_PER_CONGESTED_GAP;
+      dueMillis = uptimeMillis + Math.clamp(congestedMillis, usualMillis, Timing.TICK_MILLIS);
     }
     return bundleBytes == 0 ? Long.MAX_VALUE : dueMillis;
   }
