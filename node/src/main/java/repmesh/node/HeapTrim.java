@@ -29,6 +29,9 @@ public final class HeapTrim {
   private static final String LEAST_FREE = "MinHeapFreeRatio";
   private static final String MOST_FREE = "MaxHeapFreeRatio";
 
+  /** A heap that grows faster than this is mostly filling, so a walk would find little. */
+  private static final int LOOKS_BETWEEN_WALKS = 15;
+
   private static final Duration LOOK = Duration.ofSeconds(1);
 
   /** A node has better things to do as it starts. */
@@ -59,13 +62,16 @@ public final class HeapTrim {
     long usualPercent = Long.parseLong(options.getVMOption(LEAST_FREE).getValue());
     long rangePercent = Long.parseLong(options.getVMOption(MOST_FREE).getValue()) - usualPercent;
     long leastBytes = 0;
-    while (true) {
+    for (int looks = LOOKS_BETWEEN_WALKS; ; looks++) {
       long usedBytes = old.getUsage().getUsed();
       // G1 frees what it found over the next few pauses.
       leastBytes = Math.min(leastBytes, usedBytes);
-      if (usedBytes
-          > leastBytes
-              + Math.clamp(leastBytes / GARBAGE_ONE_IN, GARBAGE_BYTES, MOST_GARBAGE_BYTES)) {
+      long garbageBytes =
+          looks < LOOKS_BETWEEN_WALKS
+              ? MOST_GARBAGE_BYTES
+              : Math.clamp(leastBytes / GARBAGE_ONE_IN, GARBAGE_BYTES, MOST_GARBAGE_BYTES);
+      if (usedBytes > leastBytes + garbageBytes) {
+        looks = 0;
         long percent = Math.ceilDiv(100 * MOST_FREE_BYTES, usedBytes + MOST_FREE_BYTES);
         percent = Math.min(percent, usualPercent);
         // The least may never be over the most.
