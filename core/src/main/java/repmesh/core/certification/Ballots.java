@@ -9,6 +9,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -100,8 +101,12 @@ final class Ballots {
     return ballot.with(Backing.TRUE, membership.inForce());
   }
 
-  boolean isOpen(ClaimId id) {
-    return open.containsKey(id);
+  /** Visits the votes of the {@link #seatsAwaiting}, each with the claims that have no ballot. */
+  void forEachAwaiting(BiConsumer<SeatVotes.Signed, List<ClaimId>> visitor) {
+    for (int seat : awaitingBallots.stream().toArray()) {
+      SeatVotes.Signed signed = votes.newestOf(seat);
+      visitor.accept(signed, castsOf(signed).lacked());
+    }
   }
 
   /** How many seats last voted for something that has had no ballot since, and was not held. */
@@ -129,8 +134,8 @@ final class Ballots {
 
   /** Returns the ballots that certify more by it. */
   private List<Ballot> add(SeatVotes.Signed signed) {
-    SharedVote.Casts casts = signed.shared().casts(openVersion + history.version(), this::castsOf);
-    awaitingBallots.set(signed.reporter(), casts.awaitsBallot());
+    SharedVote.Casts casts = castsOf(signed);
+    awaitingBallots.set(signed.reporter(), !casts.lacked().isEmpty());
     if (casts.casts().isEmpty() || !counts(signed)) {
       return List.of();
     }
@@ -144,21 +149,27 @@ final class Ballots {
     return raised;
   }
 
-  private SharedVote.Casts castsOf(Vote vote) {
+  private SharedVote.Casts castsOf(SeatVotes.Signed signed) {
+    return signed.shared().casts(openVersion + history.version(), this::lookUp);
+  }
+
+  private SharedVote.Casts lookUp(Vote vote) {
     var casts = new ArrayList<SharedVote.Cast>();
     var taken = new ArrayList<Ballot>();
-    boolean awaitsBallot = false;
+    var lacked = new ArrayList<ClaimId>();
     for (ClaimRef ref : vote.vouchedFor()) {
       Ballot ballot = open.get(ref.id());
       // A tip goes on gathering votes, since a new roster will need other signers.
-      if (ballot == null) {
-        awaitsBallot |= !history.holds(ref);
-      } else if (!taken.contains(ballot) && (history.isTip(ref.id()) || !history.holds(ref))) {
+      if (ballot == null && !history.holds(ref)) {
+        lacked.add(ref.id());
+      } else if (ballot != null
+          && !taken.contains(ballot)
+          && (history.isTip(ref.id()) || !history.holds(ref))) {
         taken.add(ballot);
         casts.add(new SharedVote.Cast(ballot, ballot.supportIn(vote)));
       }
     }
-    return new SharedVote.Casts(casts, awaitsBallot);
+    return new SharedVote.Casts(casts, lacked);
   }
 
   /** Takes a certificate that proves something new. Only then are its signatures checked. */

@@ -130,9 +130,18 @@ public final class Certification {
     lifts =
         new FoundLifts(
             machine.keyFolder().history(), attacks, tallies, certified, gossip, clock, salt);
+    var pace = new ClaimPace(freshness::heartbeatLagMillis, clock::nowMillis);
     findings =
         new OwnFindings(
-            attacks, lifts, inherited, credibility, certified, history, freshness, membership);
+            attacks,
+            lifts,
+            inherited,
+            credibility,
+            certified,
+            history,
+            freshness,
+            pace,
+            membership);
     counted = new CountedClaims(replica.ballots(), history, this::weights);
     named = new NamedHistory(history);
     endorsements = new Endorsements(history, counted, findings, this::mayVouch, this::reached);
@@ -147,6 +156,7 @@ public final class Certification {
             history,
             counted,
             freshness,
+            pace,
             findings,
             this::onClaim);
     replica.load(signatures);

@@ -108,11 +108,10 @@ final class ClaimFetcher {
     }
     var vouchers = new TreeMap<ClaimId, BitSet>();
     long nowMillis = clock.nowMillis();
-    votes.forEachNewest(signed -> {
-      for (ClaimRef ref : signed.shared().refs()) {
-        if (lacks(ref) && isRecent(signed, nowMillis) && Ballot.counts(roster, signed.reporter())) {
-          vouchers.computeIfAbsent(ref.id(), _ -> new BitSet()).set(signed.reporter());
-        }
+    ballots.forEachAwaiting((signed, lacked) -> {
+      if (isRecent(signed, nowMillis) && Ballot.counts(roster, signed.reporter())) {
+        lacked.forEach(
+            id -> vouchers.computeIfAbsent(id, _ -> new BitSet()).set(signed.reporter()));
       }
     });
     vouchers.values().removeIf(seats -> seats.cardinality() <= roster.liarsAtMost());
@@ -133,10 +132,6 @@ final class ClaimFetcher {
       long heldMillis = history.before(id).findFirst().map(Claim::turnMillis).orElse(NEVER);
       ask(id, heldMillis, Stream.of());
     }
-  }
-
-  private boolean lacks(ClaimRef ref) {
-    return !ballots.isOpen(ref.id()) && !history.holds(ref);
   }
 
   /** One range at a time for each waiting claim, since the newest one's answer has the others. */

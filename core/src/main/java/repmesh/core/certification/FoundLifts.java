@@ -132,6 +132,10 @@ public final class FoundLifts {
     long certifiedMillis = certified.of(prefix).clearMillis();
     if (lift != null && certifiedMillis >= lift.leadingMillis()) {
       drop(prefix, certifiedMillis);
+    } else if (lift != null && certified.of(prefix).isLifted() && proven.remove(prefix) != null) {
+      // Each further clear would keep it overdue, and so have more seats claim.
+      lift.provenAtMillis = clock.nowMillis();
+      proven.put(prefix, lift);
     }
   }
 
@@ -281,7 +285,7 @@ public final class FoundLifts {
   /** Newer clears then change no answer, until a newer attack holds the watermark back itself. */
   private boolean isLiftedOrMarked(Prefix prefix) {
     QuorumTimes times = certified.of(prefix);
-    return times.clearMillis() > times.attackMillis() || times.hasWaitingLift();
+    return times.isLifted() || times.hasWaitingLift();
   }
 
   private void review(Prefix prefix, Lift lift) {

@@ -24,6 +24,7 @@ final class OwnFindings {
   private final CertifiedFindings certified;
   private final CertifiedHistory history;
   private final Freshness freshness;
+  private final ClaimPace pace;
   private final Membership membership;
 
   OwnFindings(
@@ -34,6 +35,7 @@ final class OwnFindings {
       CertifiedFindings certified,
       CertifiedHistory history,
       Freshness freshness,
+      ClaimPace pace,
       Membership membership) {
     this.attacks = attacks;
     this.lifts = lifts;
@@ -42,6 +44,7 @@ final class OwnFindings {
     this.certified = certified;
     this.history = history;
     this.freshness = freshness;
+    this.pace = pace;
     this.membership = membership;
   }
 
@@ -62,8 +65,7 @@ final class OwnFindings {
     List<Finding> news = news(turnMillis);
     // Any claim joins the tips. Seats differ on the progress, so one that has it is seldom endorsed
     // whole, and its late certificate would pile up more.
-    long graceMillis =
-        news.isEmpty() ? 0 : 2 * freshness.heartbeatLagMillis() + Timing.HEARTBEAT_MILLIS;
+    long graceMillis = news.isEmpty() ? 0 : pace.roundMillis() + Timing.HEARTBEAT_MILLIS;
     Stream<Finding> progress =
         isProgressDue(turnMillis, graceMillis)
             ? Stream.of(new Finding.Progress(progressMillis()))
@@ -203,7 +205,7 @@ final class OwnFindings {
 
   /** Tips that fill the votes get no grace. */
   private boolean havePiledUp(long turnMillis, long graceMillis) {
-    long looseMillis = turnMillis - 2 * freshness.heartbeatLagMillis();
+    long looseMillis = turnMillis - pace.roundMillis();
     List<ClaimRef> loose =
         history.tips().stream().filter(tip -> tip.id().turnMillis() < looseMillis).toList();
     long overdue =

@@ -40,6 +40,10 @@ public record QuorumTimes(
     return blocksWith(attackMillis(), endMillis(), nowMillis);
   }
 
+  boolean isLifted() {
+    return clearMillis > attackMillis();
+  }
+
   /** Whether clears wait that are newer than all that is certified. */
   boolean hasWaitingLift() {
     return waitingMillis > Math.max(attackMillis(), clearMillis);

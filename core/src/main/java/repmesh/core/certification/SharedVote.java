@@ -9,20 +9,18 @@ final class SharedVote {
 
   /**
    * @param casts one for each ballot that the vote can add to
-   * @param awaitsBallot whether it is also for something that is not held, and has none
+   * @param lacked the claims of which it is for something that is not held, and that have none
    */
-  record Casts(List<Cast> casts, boolean awaitsBallot) {}
+  record Casts(List<Cast> casts, List<ClaimId> lacked) {}
 
   private final Vote vote;
-  private final List<ClaimRef> refs;
-  private Casts casts = new Casts(List.of(), false);
+  private Casts casts = new Casts(List.of(), List.of());
   private long castVersion = -1;
   private boolean isHeld;
   private long heldVersion = -1;
 
   SharedVote(Vote vote) {
     this.vote = vote;
-    refs = List.copyOf(vote.vouchedFor());
   }
 
   Vote with(long watermarkMillis) {
@@ -33,11 +31,6 @@ final class SharedVote {
         vote.counted(),
         vote.namedAtMillis(),
         vote.hasForgotten());
-  }
-
-  /** As {@link Vote#vouchedFor}. */
-  List<ClaimRef> refs() {
-    return refs;
   }
 
   /** Looks its claims up once for each version of the ballots. */

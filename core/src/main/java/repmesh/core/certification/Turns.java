@@ -47,12 +47,14 @@ public final class Turns {
   private final CertifiedHistory history;
   private final CountedClaims counted;
   private final Freshness freshness;
+  private final ClaimPace pace;
   private final OwnFindings findings;
   private final Consumer<Claim> taken;
   private final ClaimPulls pulls;
   private final Set<Slot> filled = new HashSet<>();
   private long lastTurnMillis = NEVER;
   private long ownMillis = NEVER;
+  private long certifiedMillis = NEVER;
 
   Turns(
       Peers peers,
@@ -64,6 +66,7 @@ public final class Turns {
       CertifiedHistory history,
       CountedClaims counted,
       Freshness freshness,
+      ClaimPace pace,
       OwnFindings findings,
       Consumer<Claim> taken) {
     this.peers = peers;
@@ -75,6 +78,7 @@ public final class Turns {
     this.history = history;
     this.counted = counted;
     this.freshness = freshness;
+    this.pace = pace;
     this.findings = findings;
     this.taken = taken;
     pulls = new ClaimPulls(peers, history);
@@ -97,6 +101,12 @@ public final class Turns {
    * others need no alarm.
    */
   long poll() {
+    if (certifiedMillis != history.newestTurnMillis()) {
+      certifiedMillis = history.newestTurnMillis();
+      if (filled.stream().anyMatch(slot -> slot.turnMillis == certifiedMillis)) {
+        pace.certified(certifiedMillis);
+      }
+    }
     long turnMillis = turnAt(clock.nowMillis());
     if (turnMillis != lastTurnMillis) {
       long mainMillis = turnMillis - turnMillis % TURN_MILLIS;
@@ -151,8 +161,7 @@ public final class Turns {
     List<Finding> found = findings.toClaim(turnMillis);
     // Usually the names of W seats show within a heartbeat that all hold a claim.
     boolean needsAChild =
-        counted.unevenSinceMillis()
-            < turnMillis - Timing.HEARTBEAT_MILLIS - freshness.heartbeatLagMillis();
+        counted.unevenSinceMillis() < turnMillis - Timing.HEARTBEAT_MILLIS - pace.roundMillis() / 2;
     return needsAChild && freshness.isWhole()
         ? Stream.concat(Stream.of(Finding.Progress.NONE), found.stream())
             .limit(Claim.MAX_FINDINGS)
@@ -162,9 +171,7 @@ public final class Turns {
 
   /** Only a mesh that is prompt, and has nothing overdue, can afford more claims. */
   private List<Finding> inSpareTurn(int seat, long turnMillis) {
-    return firstIn(turnMillis) == seat
-            && paceMillis() == TURN_MILLIS
-            && slots(turnMillis).size() == 1
+    return firstIn(turnMillis) == seat && pace.isPrompt() && slots(turnMillis).size() == 1
         ? findings.newestBlocks(turnMillis, MOST_SPARE_FINDINGS)
         : List.of();
   }
@@ -184,7 +191,7 @@ public final class Turns {
   private boolean isTurnOf(int seat, long turnMillis) {
     IntList slots = slots(turnMillis);
     int rank = slots.indexOf(seat);
-    return turnMillis % paceMillis() == 0
+    return turnMillis % pace.gapMillis() == 0
         && (rank == 0 || (rank > 0 && random.nextInt(slots.size()) < VOLUNTEERS));
   }
 
@@ -196,15 +203,9 @@ public final class Turns {
             turnMillis
                 - Math.min(turnMillis, counted.unevenSinceMillis())
                 - Timing.HEARTBEAT_MILLIS);
-    int turnsOverdue =
-        Math.clamp((waitedMillis - 2 * freshness.heartbeatLagMillis()) / paceMillis(), 0, 8);
+    int turnsOverdue = Math.clamp((waitedMillis - pace.roundMillis()) / pace.gapMillis(), 0, 8);
     return TurnOrder.first(
         Math.min(MOST_SLOTS, 1 << (2 * turnsOverdue)), membership.inForce(), turnMillis);
-  }
-
-  /** A slow mesh claims less often, or it would claim the same findings many times over. */
-  private long paceMillis() {
-    return TURN_MILLIS * Math.max(1, 2 * freshness.heartbeatLagMillis() / Timing.HEARTBEAT_MILLIS);
   }
 
   private boolean isOpen(long turnMillis) {

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntBinaryOperator;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -57,6 +58,7 @@ public final class TestMesh {
   private Filter filter = (_, _, _) -> true;
   private BiPredicate<Integer, Integer> reaches = (_, _) -> true;
   private long delayMillis = 5;
+  private IntBinaryOperator extraDelay = (_, _) -> 0;
   private long nowMillis = START_MILLIS;
   private long scheduled;
 
@@ -154,6 +156,11 @@ public final class TestMesh {
     delayMillis = millis;
   }
 
+  /** So many milliseconds more, by sender and receiver. */
+  public void delayEach(IntBinaryOperator millis) {
+    extraDelay = millis;
+  }
+
   /** These nodes reach only each other. */
   public void cut(IntPredicate island) {
     connect((one, other) -> island.test(one) == island.test(other));
@@ -249,7 +256,7 @@ public final class TestMesh {
     TestNode node = node(to);
     MessageType type = MessageType.of(frame);
     node.later(
-        delayMillis + node.queueFrame(),
+        delayMillis + extraDelay.applyAsInt(from, to) + node.queueFrame(),
         type != MessageType.RELAY && type != MessageType.REFILL,
         () -> {
           if (node.core().admit(from, frame.length)) {

@@ -1,0 +1,91 @@
+package repmesh.core.certification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.Sections;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
+
+class ClaimPaceTest {
+  private static final int SEATS = 20;
+
+  private final Story story = new Story(SEATS, 1);
+  private final TreeSet<ClaimId> claims = new TreeSet<>();
+  private int accused;
+
+  /** Half the seats hear everything in time, so their own lag tells them nothing. */
+  @Test
+  void anUnevenlyLateMeshKeepsFewClaimsInItsVotes() {
+    story.mesh.delayEach((_, to) -> to % 2 == 0 ? 0 : 2_000);
+    accuse(80);
+    noteClaims();
+
+    int mostRefs = 0;
+    for (int i = 0; i < 100; i++) {
+      accuse(1);
+      mostRefs = Math.max(mostRefs, refsOf(story.mesh.node(i % SEATS)));
+    }
+
+    // Two a second, and those of the 2 s before that are still being relayed.
+    assertThat(claims).hasSizeBetween(8, 24);
+    assertThat(mostRefs).isLessThanOrEqualTo(12);
+    story.await(node -> node.stateOf(Story.prefix(accused - 1)) == State.BLOCK);
+  }
+
+  @Test
+  void aMeshThatIsPromptAgainClaimsInEachTurn() {
+    story.mesh.delayEach((_, to) -> to % 2 == 0 ? 0 : 2_000);
+    accuse(80);
+    story.mesh.delayEach((_, _) -> 0);
+    accuse(40);
+    noteClaims();
+
+    accuse(20);
+
+    assertThat(claims).hasSizeGreaterThan(16);
+  }
+
+  @Test
+  void clearsThatGoOnAfterTheLiftBringNoFurtherClaimants() {
+    story.mesh.delay(100);
+    story.block(0, 6);
+    noteClaims();
+
+    for (int i = 0; i < 3 * SEATS; i++) {
+      story.say(Kind.CLEAR, Story.TARGET, i % SEATS, i % SEATS + 1);
+    }
+
+    assertThat(story.honest()).noneMatch(Story::blocks);
+    assertThat(claims.stream().map(ClaimId::turnMillis)).doesNotHaveDuplicates();
+  }
+
+  private void accuse(int prefixes) {
+    for (int i = 0; i < prefixes; i++) {
+      var entry = Story.verdict(Kind.ATTACK, Story.prefix(accused++));
+      story.mesh.nodes().forEach(node -> node.post(null, entry));
+      story.mesh.run(100);
+    }
+  }
+
+  private static int refsOf(TestNode node) {
+    Vote vote = node.core().sectionsOf(node.number()).get(Sections.Tag.CERTIFICATION, Vote::read);
+    return Objects.requireNonNull(vote).vouchedFor().size();
+  }
+
+  private void noteClaims() {
+    story.mesh.filter((_, _, frame) -> {
+      if (MessageType.of(frame) == MessageType.CLAIM) {
+        var body = new ByteReader(Arrays.copyOfRange(frame, 1, frame.length));
+        claims.add(ClaimMessage.SignedClaim.read(body).claim().id());
+      }
+      return true;
+    });
+  }
+}
