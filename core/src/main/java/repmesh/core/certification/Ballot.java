@@ -129,6 +129,12 @@ final class Ballot {
     addAll(before, stays);
   }
 
+  /** Frees its heartbeats, since votes that were read long ago may still refer to it. */
+  void close() {
+    vouchers = new SeatVouchers(0);
+    count = null;
+  }
+
   /** Another key has forked. */
   void countAgain() {
     count = null;

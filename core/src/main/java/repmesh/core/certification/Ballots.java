@@ -259,7 +259,7 @@ final class Ballots {
             .filter(claim -> !history.isTip(claim.id()))
             .toList();
     if (!closing.isEmpty()) {
-      closing.forEach(claim -> open.remove(claim.id()));
+      closing.forEach(claim -> Objects.requireNonNull(open.remove(claim.id())).close());
       openVersion++;
       closed.keepAncestors(closing, open.values().stream().map(Ballot::claim), history);
     }
