@@ -278,11 +278,11 @@ final class FileSpool implements Spool, AutoCloseable {
         records.stream()
             .map(it -> new StoredRecord(it.label(), Objects.requireNonNull(it.content)))
             .toList();
-    long offset = files.append(segment, items);
+    long[] offsets = files.append(segment, items);
     long bytes = 0;
     for (int i = 0; i < records.size(); i++) {
       SpoolRecord record = records.get(i);
-      record.offset = offset;
+      record.offset = offsets[i];
       if (record.kind == Kind.HEARD) {
         record.content = null;
       } else {
@@ -291,7 +291,6 @@ final class FileSpool implements Spool, AutoCloseable {
       if (record.kind != Kind.KEPT) {
         index.put(record);
       }
-      offset += items.get(i).size();
       bytes += items.get(i).content().length;
     }
     synchronized (this) {

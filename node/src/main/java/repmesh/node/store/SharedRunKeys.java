@@ -88,7 +88,7 @@ final class SharedRunKeys {
     };
   }
 
-  private static StoredRecord withoutKey(StoredRecord page, int at, int distance) {
+  static StoredRecord withoutKey(StoredRecord page, int at, int distance) {
     byte[] whole = page.content();
     int after = at + RunKey.BYTES;
     return new StoredRecord(
@@ -104,17 +104,21 @@ final class SharedRunKeys {
 
   /** Or -1. Most pages end in an empty list of requests, and need not be decoded. */
   private static int placeOf(byte[] key, StoredRecord page) {
-    int usual = page.content().length - 1 - RunSigner.BYTES - RunKey.BYTES;
+    int usual = usualPlace(page);
     int at = isAt(key, page, usual) ? usual : placeOfKey(page);
     return isAt(key, page, at) ? at : -1;
   }
 
-  private static boolean isAt(byte[] key, StoredRecord page, int at) {
+  static int usualPlace(StoredRecord page) {
+    return page.content().length - 1 - RunSigner.BYTES - RunKey.BYTES;
+  }
+
+  static boolean isAt(byte[] key, StoredRecord page, int at) {
     return at >= 0 && Arrays.equals(page.content(), at, at + key.length, key, 0, key.length);
   }
 
   /** Or -1 if it has none. */
-  private static int placeOfKey(StoredRecord page) {
+  static int placeOfKey(StoredRecord page) {
     try {
       var in = new ByteReader(page.content());
       return page.label().reporter() < PageIndex.FIRST_SHELF

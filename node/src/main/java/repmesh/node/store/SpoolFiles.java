@@ -9,8 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -30,6 +32,9 @@ final class SpoolFiles {
 
   /** The segments whose names this run has synced. */
   private final Set<Long> named = new TreeSet<>();
+
+  /** Of the files that were last written. Only around a minute's end are there two. */
+  private final TreeMap<Long, SpoolRunKeys> runKeys = new TreeMap<>();
 
   SpoolFiles(StoreFolder store, WatchedReads reads, KernelPageCache cache) {
     this.store = store;
@@ -54,8 +59,8 @@ final class SpoolFiles {
     return store.drive().freeBytes(store.root());
   }
 
-  /** Makes the items durable, and returns where they start. */
-  long append(long segment, List<StoredRecord> items) throws IOException {
+  /** Makes the items durable, and returns where each starts. */
+  long[] append(long segment, List<StoredRecord> items) throws IOException {
     if (Files.notExists(folder)) {
       // Not its parents: a data folder that was emptied under the node must stay so.
       Files.createDirectory(folder);
@@ -63,8 +68,11 @@ final class SpoolFiles {
     shelved.remove(segment);
     try (RecordFile file = store.open(pathOf(segment), CREATE, WRITE)) {
       long offset = file.end();
+      // Put back only once the batch is durable.
+      SpoolRunKeys keys = Objects.requireNonNullElseGet(runKeys.remove(segment), SpoolRunKeys::new);
+      SpoolRunKeys.Batch batch = keys.share(items, offset);
       try {
-        file.write(items, offset);
+        file.write(batch.records(), offset);
         file.sync();
         if (offset == 0 || !named.contains(segment)) {
           named.remove(segment);
@@ -75,7 +83,9 @@ final class SpoolFiles {
         file.cutBack(offset);
         throw e;
       }
-      return offset;
+      runKeys.headMap(segment - 1).clear();
+      runKeys.put(segment, keys);
+      return batch.offsets();
     }
   }
 
@@ -104,12 +114,22 @@ final class SpoolFiles {
     try (RecordFile file = open(segment)) {
       file.sync();
       syncNames();
-      file.scan(visitor);
+      file.scan(SharedRunKeys.wholePages(visitor));
     }
   }
 
-  /** Empty if the record is damaged. It waits only so long for a disk that hangs. */
+  /** Empty if the record or its run key is damaged. It waits only so long for a disk that hangs. */
   Optional<byte[]> read(long segment, long offset, RecordLabel label) throws IOException {
+    Optional<byte[]> page = readRecord(segment, offset, label);
+    int distance = page.map(it -> SharedRunKeys.distanceToKey(label.reporter(), it)).orElse(0);
+    return distance == 0
+        ? page
+        : readRecord(segment, offset - distance, SharedRunKeys.KEY)
+            .map(key -> SharedRunKeys.withKey(page.orElseThrow(), key));
+  }
+
+  private Optional<byte[]> readRecord(long segment, long offset, RecordLabel label)
+      throws IOException {
     return reads.run(
         () -> cache.read(pathOf(segment), offset, label),
         _ -> {
@@ -126,6 +146,7 @@ final class SpoolFiles {
   void delete(long segment) throws IOException {
     shelved.remove(segment);
     named.remove(segment);
+    runKeys.remove(segment);
     Files.deleteIfExists(pathOf(segment));
   }
 

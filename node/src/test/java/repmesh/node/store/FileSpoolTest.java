@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import repmesh.core.host.Spool;
+import repmesh.core.roster.RunKey;
 
 class FileSpoolTest {
   @TempDir Path folder;
@@ -45,6 +47,79 @@ class FileSpoolTest {
       assertThat(spool.floor(1, 63)).isZero();
       assertThat(fileOf(9)).doesNotExist();
     }
+  }
+
+  @Test
+  void pagesUnderAnyMixOfRunKeysAreReadAndReplayedWhole() throws IOException {
+    var random = new SplittableRandom(1);
+    List<byte[]> pages = heard(random.ints(300, 0, 9).map(n -> Math.min(n, 2)).toArray());
+    for (int run = 0; run < 2; run++) {
+      try (var spool = open(new Drive())) {
+        for (int page = 150 * run; page < 150 * (run + 1); page++) {
+          spool.put(page / 100, 1, page + 1, pages.get(page));
+          if (random.nextInt(5) == 0) {
+            flush(spool);
+          }
+        }
+        flush(spool);
+        assertThat(spool.get(1, 150L * (run + 1))).isEqualTo(pages.get(150 * (run + 1) - 1));
+      }
+    }
+
+    try (var spool = open(new Drive())) {
+      assertThat(replayWhole(spool)).containsExactlyElementsOf(pages);
+      assertThat(IntStream.rangeClosed(1, 300).mapToObj(n -> spool.get(1, n)))
+          .containsExactlyElementsOf(pages);
+    }
+  }
+
+  @Test
+  void aRunKeyIsWrittenOnceInAFileAndAgainAfterAFailedWrite() throws IOException {
+    List<byte[]> pages = heard(IntStream.range(0, 40).map(_ -> 1).toArray());
+    var drive = new FaultyDrive();
+    try (var spool = open(drive)) {
+      drive.full = true;
+      spool.put(1, 1, 1, pages.getFirst());
+      assertThatIOException().isThrownBy(spool::commit);
+      drive.full = false;
+      for (int page = 2; page <= 40; page++) {
+        spool.put(1, 1, page, pages.get(page - 1));
+        flush(spool);
+      }
+
+      assertThat(spool.get(1, 1)).isEqualTo(pages.getFirst());
+      assertThat(Files.size(fileOf(1)))
+          .isLessThan(pages.stream().mapToInt(it -> it.length).sum() - 30L * RunKey.BYTES);
+
+      Files.delete(fileOf(1));
+      spool.put(1, 1, 41, pages.getLast());
+      flush(spool);
+      assertThat(spool.get(1, 41)).isEqualTo(pages.getLast());
+    }
+  }
+
+  @Test
+  void pagesWhoseRunKeyHasRottedAreMissing() throws IOException {
+    List<byte[]> pages = heard(new int[] {1, 1, 2});
+    try (var spool = open(new Drive())) {
+      IntStream.range(0, 3).forEach(page -> spool.put(1, 1, page + 1, pages.get(page)));
+      flush(spool);
+      byte[] bytes = Files.readAllBytes(fileOf(1));
+      bytes[100] ^= 1;
+      Files.write(fileOf(1), bytes);
+
+      assertThat(spool.get(1, 2)).isNull();
+    }
+    try (var spool = open(new Drive())) {
+      assertThat(replayWhole(spool)).containsExactly(pages.getLast());
+    }
+  }
+
+  /** A page with its tag for each of those run keys. */
+  private static List<byte[]> heard(int[] keys) {
+    return SharedRunKeysTest.log(keys, false).stream()
+        .map(page -> Arrays.copyOf(page, page.length + Spool.TAG_BYTES))
+        .toList();
   }
 
   @Test
@@ -248,16 +323,25 @@ class FileSpoolTest {
     return replayed(spool);
   }
 
+  private static List<byte[]> replayWhole(FileSpool spool) {
+    spool.start();
+    return replayedWhole(spool);
+  }
+
   private static List<Integer> replayed(Spool spool) {
-    var firstBytes = new ArrayList<Integer>();
+    return replayedWhole(spool).stream().map(record -> (int) record[0]).toList();
+  }
+
+  private static List<byte[]> replayedWhole(Spool spool) {
+    var records = new ArrayList<byte[]>();
     Awaitility.await()
         .pollInterval(Duration.ofMillis(1))
         .until(() -> {
           for (byte[] record; (record = spool.nextOfEarlierRuns()) != null; ) {
-            firstBytes.add((int) record[0]);
+            records.add(record);
           }
           return !spool.hasMoreOfEarlierRuns();
         });
-    return firstBytes;
+    return records;
   }
 }

@@ -115,7 +115,7 @@ class SharedRunKeysTest {
   }
 
   /** A page for each number, under that run key, or for 0 under the seat's own. */
-  private static List<byte[]> log(int[] keys, boolean someHaveRequests) {
+  static List<byte[]> log(int[] keys, boolean someHaveRequests) {
     var pages = new ArrayList<byte[]>();
     PageHeader last = PageHeader.origin(1);
     for (int key : keys) {
