@@ -296,8 +296,7 @@ final class Refill {
     }
     int begun = 0;
     var fresh = new TreeMap<Integer, Question>();
-    int room =
-        holdings.cache().isBusy() ? 0 : (logs.isBehind() ? 1 : MAX_QUESTIONS) - questions.size();
+    int room = holdings.cache().isBusy() ? 0 : (isLate() ? 1 : MAX_QUESTIONS) - questions.size();
     for (PageSearch search : room <= 0 ? List.<PageSearch>of() : List.copyOf(searches.values())) {
       int reporter = search.log().reporter();
       if ((yields() && reporter != peers.self())
@@ -378,9 +377,14 @@ final class Refill {
             !isFull
                 ? Answer.NO_MORE
                 : isPrompt && served.contains(log) ? Answer.MORE : Answer.SLOW);
-    if (logs.backlog().mayAsk() && !logs.isBehind()) {
+    if (!isLate()) {
       ask();
     }
+  }
+
+  /** A busy node that refills is always a little behind, and would else get few pages a second. */
+  private boolean isLate() {
+    return logs.backlog().lagMillis() > 2 * Timing.HEARTBEAT_MILLIS;
   }
 
   private void close(int holder, IntFunction<Answer> answerForLog) {
