@@ -19,6 +19,9 @@ public final class EvidenceBudget {
   /** Whatever the life, a share holds what the quota gives in so long. */
   public static final long LEAST_KEPT_MILLIS = keptMillis(new Rules(0, 0, 0));
 
+  /** The numbers also last if all nodes are set to this gap between pages. */
+  private static final long SHORT_GAP_MILLIS = 250;
+
   /** A seat can then still post its largest request. */
   private static final int LEAST_QUOTA_PER_SECOND = 50;
 
@@ -94,7 +97,7 @@ public final class EvidenceBudget {
   /** Whether the evidence can number all the pages that the seats may sign while it keeps them. */
   public boolean numbersAllPages() {
     // The margin is for the burst that a seat may have saved up.
-    return pagesIn(keptMillis + 30_000) <= MOST_PAGES;
+    return pagesIn(keptMillis + 30_000, SHORT_GAP_MILLIS) <= MOST_PAGES;
   }
 
   public int quotaPerSecond() {
@@ -155,17 +158,19 @@ public final class EvidenceBudget {
     long flood = liars() * allowance.mostEntriesIn(millis);
     long usual = usualVerdicts(quota, millis);
     return (flood + (flood + usual) / SPARE_ONE_IN) * mostBytesPerVerdict()
-        + pagesIn(millis) * PAGE_BYTES
+        + pagesIn(millis, Long.MAX_VALUE) * PAGE_BYTES
         + Math.min(
             usual * mostBytesPerVerdict(),
             usual * VERDICT_BYTES + USUAL_PREFIXES * (PREFIX_BYTES + RECORD_BYTES + WATCH_BYTES));
   }
 
   /** Liars sign as many as readers admit, and their guests half as many again. */
-  private long pagesIn(long millis) {
+  private long pagesIn(long millis, long mostGapMillis) {
     Allowance allowance = Allowance.toWrite(roster, 0);
     return (long) (1.5 * liars() * millis / allowance.pageMillis())
-        + (roster.listed().size() - liars()) * millis / allowance.pageGapMillis();
+        + (roster.listed().size() - liars())
+            * millis
+            / Math.min(mostGapMillis, allowance.pageGapMillis());
   }
 
   private int liars() {

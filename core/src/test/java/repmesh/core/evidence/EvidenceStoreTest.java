@@ -306,6 +306,31 @@ class EvidenceStoreTest {
     assertThat(heard.quorums).hasSize(4_001);
   }
 
+  /** A pass over so many records is paced, and the clock stands still. */
+  @Test
+  void aQuorumUnderRisenWeightsDoesNotWaitForThePassOverTheWatches() {
+    int[] byKey = full(1_000);
+    Arrays.fill(byKey, 0, 100, 1);
+    var store =
+        new EvidenceStore(RULES, new Weights(roster(1_000), RULES.threshold(), byKey), new Salt(1));
+    IntStream.range(0, 12).forEach(seat -> store.file(seat, START_MILLIS, accusations(2, 40_000)));
+    IntStream.range(0, 250).forEach(seat -> store.file(seat, START_MILLIS, accusations(0, 1)));
+    IntStream.range(0, 209).forEach(seat -> store.file(seat, START_MILLIS, accusations(1, 1)));
+    settle(store, START_MILLIS, heard);
+
+    store.weigh(weights(1_000));
+    store.file(999, START_MILLIS, accusations(1, 1));
+    settle(store, START_MILLIS, heard);
+
+    assertThat(heard.quorums).hasSize(2);
+    assertThat(store.owedSinceMillis()).isEqualTo(Long.MAX_VALUE);
+    assertThat(heard.watched).hasSizeLessThan(40_000);
+    for (long millis = 0; millis < 5_000; millis += 100) {
+      settle(store, START_MILLIS + millis, heard);
+    }
+    assertThat(heard.watched).hasSize(40_002);
+  }
+
   @Test
   void whileTheHorizonStandsStillAReporterLosesOnlyItsOwnOldestVerdicts() {
     Weights weights = weights(3_000);

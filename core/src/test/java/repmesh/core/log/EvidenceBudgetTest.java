@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +49,16 @@ class EvidenceBudgetTest {
 
     assertThat(budget.allowanceOf(0).waitMillis(Allowance.Usage.NONE, 1_000, 5_000)).isNegative();
     assertThat(budget.bytes()).isGreaterThan(19 * budget.shareOf(0) * 70);
+  }
+
+  @Test
+  void theLargestMeshNumbersThePagesOfTwiceTheUsualLifeAtTheShortGap() {
+    Roster roster = roster(3_000);
+
+    assertThat(Stream.of("600", "1200", "1500"))
+        .map(life -> roster.set(Map.of("verdict_life_seconds", List.of(life))))
+        .map(it -> new EvidenceBudget(it).numbersAllPages())
+        .containsExactly(true, true, false);
   }
 
   private static Roster stating(int seats, String mib) {
