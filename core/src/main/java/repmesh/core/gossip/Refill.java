@@ -377,7 +377,8 @@ final class Refill {
             !isFull
                 ? Answer.NO_MORE
                 : isPrompt && served.contains(log) ? Answer.MORE : Answer.SLOW);
-    if (!isLate()) {
+    // To choose walks all searches, so it is done for several questions at once.
+    if (!isLate() && questions.size() <= MAX_QUESTIONS / 2) {
       ask();
     }
   }
