@@ -150,6 +150,11 @@ public final class Gossip {
     return routes.witnessIn(cell);
   }
 
+  /** That seat is to relay this node's messages to the cell, or with -1 the witness again. */
+  public void setStandIn(int cell, int seat) {
+    routes.setStandIn(cell, seat);
+  }
+
   /**
    * To whom to pass on a new signed message of {@code author} that came from {@code peer}: the
    * witnesses if it is this node's own, the cell if it came from its author, and else nobody.

@@ -1,5 +1,7 @@
 package repmesh.core.gossip;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -30,6 +32,9 @@ final class Routes {
 
   /** Seats whose link dropped or never came up, until it does. */
   private final IntSet unreachable = new IntOpenHashSet();
+
+  /** By cell, the seat that has replaced a witness that did not pass this node's pages on. */
+  private final Int2IntMap standIns = new Int2IntOpenHashMap();
 
   private boolean hasNewLinks;
   private long redials;
@@ -113,11 +118,22 @@ final class Routes {
     if (author != peers.self()) {
       return author == peer ? cell() : IntList.of();
     }
-    var hops = new IntArrayList(witnesses());
+    var hops = new IntArrayList();
+    for (int index = 0; index < byCell().size(); index++) {
+      int standIn = standIns.getOrDefault(index, -1);
+      int hop = standIn >= 0 && peers.isUp(standIn) ? standIn : witnessIn(index);
+      if (hop != peers.self()) {
+        hops.add(hop);
+      }
+    }
     if (isOwnWitness()) {
       hops.addAll(cell());
     }
     return hops;
+  }
+
+  void setStandIn(int cell, int seat) {
+    standIns.put(cell, seat);
   }
 
   void linkUp(int peer) {

@@ -43,16 +43,6 @@ public final class Timing {
     return Math.clamp(seats * 1_000L / MESH_PAGES_PER_SECOND, LEAST_PAGE_MILLIS, MOST_PAGE_MILLIS);
   }
 
-  /**
-   * The gap to keep if slow storing calls for that one. One with a heartbeat in it costs two
-   * signatures, so it must be twice the usual gap, or a late mesh would check more of them.
-   */
-  public static long stretchedPageMillis(long usualMillis, long wantedMillis) {
-    long millis =
-        wantedMillis < 2 * usualMillis ? Math.min(wantedMillis, MOST_PAGE_MILLIS) : wantedMillis;
-    return Math.max(usualMillis, millis);
-  }
-
   /** The least gap between a seat's rounds of receipts, each of which takes two syncs. */
   public static long syncGapMillis(int seats) {
     return Math.min(MOST_SYNC_GAP_MILLIS, pageMillis(seats) / 2);

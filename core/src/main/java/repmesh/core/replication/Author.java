@@ -155,7 +155,7 @@ final class Author {
 
   long pageDueMillis() {
     boolean isFull = queue.entries() >= PageHeader.MAX_ENTRIES / 2;
-    long paceMillis = isFull ? 0 : Timing.stretchedPageMillis(gapMillis(), rounds.paceMillis());
+    long paceMillis = isFull ? 0 : Math.min(rounds.paceMillis(), Rounds.PATIENCE_MILLIS);
     return pageMillis
         + Math.max(gapMillis(), window.isFull() ? Rounds.MAX_PACE_MILLIS : paceMillis);
   }

@@ -70,7 +70,9 @@ final class FinalRequests {
                     + gossip.congestedWaitMillis();
     boolean wasLate = tally.tookFinalHeads() && !gossip.isBehind();
     if (nowMillis >= dueMillis && (isLate || wasLate || hearsTooFewToAcknowledge())) {
-      dueMillis = nowMillis + Router.GAP_MILLIS + gossip.congestedWaitMillis();
+      // The question stands meanwhile, so only one that may be lost is soon repeated.
+      int gaps = repeats == 0 && !wasLate ? 1 : 2;
+      dueMillis = nowMillis + gaps * Router.GAP_MILLIS + gossip.congestedWaitMillis();
       askedPage = lastPage;
       if (isLate) {
         long page = waitingPage;

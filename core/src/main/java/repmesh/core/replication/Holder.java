@@ -14,6 +14,7 @@ import repmesh.core.host.Shelf;
 import repmesh.core.host.Signatures;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.ForkProof;
+import repmesh.core.log.Head;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.Sections;
@@ -101,6 +102,24 @@ final class Holder {
    */
   boolean keep(Page page) {
     return keep(new StoredPage(page, List.of()));
+  }
+
+  /**
+   * Gives another receipt for a recent page that it holds, without a read. False for any other
+   * page: an old one may have rotted since.
+   */
+  boolean confirm(int log, Head page) {
+    if (page.number() <= finality.finalHead(log).number()
+        || !page.equals(finality.inMemory(log, page.number()))
+        || !finality.agreesWithDiskFrom(log, page.number())
+        || pages.shelf().firstMissing(log, page.number()) == page.number()) {
+      return false;
+    }
+    var receipt = new Receipt(page, Receipt.Synced.COPY_AND_MARK);
+    if (receipts.takes(log, receipt)) {
+      receipts.add(log, receipt);
+    }
+    return true;
   }
 
   private boolean keep(StoredPage stored) {

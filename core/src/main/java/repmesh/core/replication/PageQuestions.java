@@ -105,6 +105,9 @@ final class PageQuestions {
   }
 
   private void onAsk(int log, AskReceipt ask) {
+    if (ask.keeps() && holder.confirm(log, ask.page())) {
+      return;
+    }
     boolean hasMark = ask.page().number() <= finality.mark(log).number();
     Page kept = ask.keeps() && hasMark ? onDisk(log, ask.page()) : null;
     if (kept != null) {

@@ -104,6 +104,10 @@ final class Rounds {
   /** The last page that was stored. More marks may be needed to acknowledge it. */
   private @Nullable Round lastStored;
 
+  /** A page with W marks, by which the relays and keepers are judged at that uptime. */
+  private @Nullable Round watched;
+
+  private long watchedUntilMillis;
   private long term;
   private long storedThrough;
   private long lastPage;
@@ -217,15 +221,16 @@ final class Rounds {
    * whatever its size.
    */
   long paceMillis() {
-
-    Round oldest = rounds.get(storedThrough + 1);
-    double millis =
-        Math.max(
-            storingMillis,
-            oldest == null ? 0 : (double) (clock.uptimeMillis() - oldest.beganMillis));
+    double millis = Math.max(storingMillis, (double) waitedMillis());
     // A receipt takes two syncs in a row. Pages share them, so fewer would not shorten that.
     return Math.min(
         MAX_PACE_MILLIS, Math.round(2 * (millis - holder.syncMillis() - PATIENCE_MILLIS)));
+  }
+
+  /** For how long the oldest page that is not stored has been on its way. */
+  long waitedMillis() {
+    Round oldest = rounds.get(storedThrough + 1);
+    return oldest == null ? 0 : clock.uptimeMillis() - oldest.beganMillis;
   }
 
   long storedEntries() {
@@ -273,6 +278,7 @@ final class Rounds {
       term = next;
       tally.forgetAll();
       ended.clear();
+      watched = null;
       for (Round round : List.copyOf(rounds.values())) {
         rounds.remove(round.page().number());
         begin(round.message.stored(), null);
@@ -283,12 +289,16 @@ final class Rounds {
   void tick() {
     ended.values().removeIf(it -> clock.uptimeMillis() - it.beganMillis > REUSED_MILLIS);
     for (Round round : List.copyOf(rounds.values())) {
-      if (isOverdue(round)) {
+      if (mayRepeat(round) && isOverdue(round)) {
         judge(round);
         round.timeouts++;
         diagnostics.count("pages_resent");
         send(round);
       }
+    }
+    if (watched != null && clock.uptimeMillis() >= watchedUntilMillis) {
+      judgeLaggards(watched);
+      watched = null;
     }
     Round oldest = rounds.get(storedThrough + 1);
     boolean isMarked = oldest != null && placement.isMarked(oldest.marks);
@@ -296,6 +306,30 @@ final class Rounds {
         lastPage,
         storedThrough + (isMarked ? 1 : 0),
         PATIENCE_MILLIS + Math.round(2 * latencyMillis));
+  }
+
+  /** Whatever holds up one page holds up the next, which would only ask the same seats again. */
+  private boolean mayRepeat(Round round) {
+    return round.page().number() <= storedThrough + 1
+        || (round.timeouts == 0 && placement.isMarked(round.marks));
+  }
+
+  /** Most seats have answered in half the time, so neither the mesh nor this node is late. */
+  private void judgeLaggards(Round round) {
+    if (gossip.isBehind()) {
+      return;
+    }
+    for (int seat : placement.holders()) {
+      if (round.copies.contains(seat)) {
+        placement.kept(seat);
+      } else {
+        placement.passOver(seat);
+      }
+    }
+    router.lagged(
+        seat -> !round.marks.contains(seat),
+        round.beganMillis,
+        new AskReceipt(round.page(), false));
   }
 
   /**
@@ -323,10 +357,12 @@ final class Rounds {
 
   private void judge(Round round) {
     // Without the marks the fault is an overload or this node's own, and more copies add to it.
-    if (placement.isMarked(round.marks)) {
+    boolean isMarked = placement.isMarked(round.marks);
+    if (isMarked) {
       round.keepers.intStream().filter(round::awaits).forEach(placement::passOver);
     }
-    router.timedOut(seat -> !round.marks.contains(seat), round.sentMillis, round.timeouts);
+    router.timedOut(
+        seat -> !round.marks.contains(seat), round.sentMillis, isMarked ? 0 : round.timeouts);
   }
 
   private void onReceipt(int peer, Receipt receipt) {
@@ -334,7 +370,7 @@ final class Rounds {
       return;
     }
     boolean hasMark = tally.add(peer, receipt);
-    if (receipt.synced().hasCopy()) {
+    if (receipt.synced().hasCopy() && !placement.holders().contains(peer)) {
       placement.kept(peer);
     }
     if (receipt.synced() == Receipt.Synced.NOTHING
@@ -350,6 +386,12 @@ final class Rounds {
       } else if (hasMark) {
         take(round, peer, Receipt.Synced.MARK);
       }
+    }
+    if (watched != null && hasMark && receipt.page().number() >= watched.page().number()) {
+      watched.marks.add(peer);
+    }
+    if (watched != null && receipt.synced().hasCopy() && receipt.page().equals(watched.page())) {
+      watched.copies.add(peer);
     }
   }
 
@@ -375,6 +417,10 @@ final class Rounds {
     round.hasNews = false;
     if (!isRelayed(round) && !round.lacking.isEmpty()) {
       supply(round);
+    }
+    if (watched == null && isRelayed(round) && placement.isMarked(round.marks)) {
+      watched = round;
+      watchedUntilMillis = 2 * clock.uptimeMillis() - round.beganMillis + PATIENCE_MILLIS;
     }
     if (placement.isStored(round.marks, round.copies)) {
       dropGoneSeatsIfLate(round);
@@ -456,7 +502,7 @@ final class Rounds {
               || round.supplied.contains(seat)
               || isOnItsWay(round, seat)
               || (isRelayed(round)
-                  && router.isBehindWitness(seat)
+                  && (router.knowsTheWay(seat) || !isLive(seat))
                   && (!keeps || placement.holders().contains(seat)));
       if (round.awaits(seat) && (keeps || !isMarked) && !needsNoQuestion) {
         (keeps ? keepers : others).add(seat);

@@ -15,8 +15,11 @@ import repmesh.core.membership.Membership;
  * for that is gossiped at once, so the seats in reach pool it though nobody can acknowledge it.
  */
 final class TailWindow {
-  /** More than one, so that a slow receipt does not hold up the next verdicts. */
+  /** On their way at once, however long the oldest has waited. */
   static final int PAGES = 4;
+
+  /** While its posts still wait. A slow receipt then does not hold up the next verdicts. */
+  private static final int NEW_PAGES = 12;
 
   /** Each page of a backlog that is stored lets two more go, up to so many. */
   private static final int MOST_PAGES = 32;
@@ -77,12 +80,13 @@ final class TailWindow {
   }
 
   boolean hasBacklog() {
-    return lastPage - rounds.storedThrough() > PAGES;
+    return lastPage - rounds.storedThrough() > PAGES && isFull();
   }
 
   /** Whether the next page would have to wait for the earlier ones. */
   boolean isFull() {
-    return begunThrough < lastPage || begunThrough - rounds.storedThrough() >= PAGES;
+    int most = rounds.waitedMillis() < Post.TIMEOUT_MILLIS ? NEW_PAGES : PAGES;
+    return begunThrough < lastPage || begunThrough - rounds.storedThrough() >= most;
   }
 
   /** The log's next page is synced. */

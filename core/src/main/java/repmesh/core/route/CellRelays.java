@@ -27,7 +27,13 @@ final class CellRelays {
   /** Seats may be silent for no fault of a relay's, and each relay that is tried takes a link. */
   private static final int MOST_TRIED = 4;
 
+  /** Where an overload or a cut may be to blame. */
   private static final long STAND_IN_MILLIS = 60_000;
+
+  /** For a relay that has answered for itself alone, or that lags again once it is back. */
+  private static final long LONG_STAND_IN_MILLIS = 15 * STAND_IN_MILLIS;
+
+  private static final int MOST_DOUBLINGS = 5;
 
   private static final class Cell {
     /** The relay that failed first, and those tried since. The last is on trial, or has served. */
@@ -37,7 +43,8 @@ final class CellRelays {
     IntSet silent = IntSet.of();
 
     int standIn = NONE;
-    long failedMillis;
+    int lags;
+    long returnMillis = Long.MIN_VALUE;
     long triedMillis;
     long linkedMillis;
 
@@ -77,6 +84,10 @@ final class CellRelays {
     return standIn == NONE ? gossip.witnessIn(cell) : standIn;
   }
 
+  boolean isRelayOrOnTrial(int seat, int cell) {
+    return seat != NONE && (seat == of(cell) || seat == state(cell).newest());
+  }
+
   /** A second relay for a seat that has just been silent, or NONE. */
   int onTrialFor(int seat, int cell) {
     Cell state = state(cell);
@@ -85,10 +96,12 @@ final class CellRelays {
         : NONE;
   }
 
-  /** A seat that is on trial takes the role with the first answer that the relay did not bring. */
+  /** A seat that is on trial takes the role with the first answer that it passes on. */
   void answered(int seat, int via, int cell) {
     Cell state = state(cell);
-    if (via == state.newest() && state.silent.contains(seat)) {
+    if (via == state.newest()
+        && state.silent.contains(seat)
+        && (seat != via || state.silent.size() == 1)) {
       state.silent = IntSet.of();
       state.standIn = via;
       diagnostics.count("relays_replaced");
@@ -107,25 +120,57 @@ final class CellRelays {
   void timedOut(IntPredicate isSilent, long askedMillis, boolean anyWillDo) {
     for (int cell = 0; cell < membership.directory().cells().count(); cell++) {
       if (state(cell).triedMillis <= askedMillis) {
-        IntList heard =
-            IntArrayList.toList(
-                cells.members(cell).intStream().filter(it -> it != peers.self() && isHeard(it)));
-        IntSet silent = IntOpenHashSet.toSet(heard.intStream().filter(isSilent));
-        if (silent.size() > (anyWillDo ? 0 : heard.size() / 2)) {
-          int failed = of(cell);
-          tryAnother(cell, heard, clock.nowMillis() - (clock.uptimeMillis() - askedMillis));
-          state(cell).silent = state(cell).newest() == of(cell) ? IntSet.of() : silent;
-          gossip.timedOut(failed);
-        }
+        judge(cell, isSilent, askedMillis, anyWillDo);
       }
     }
+  }
+
+  /**
+   * The same where the other cells have long answered. A cell that is slow whoever relays is tried
+   * ever more seldom.
+   *
+   * @return the seats to ask again, so that those on trial can show themselves
+   */
+  IntList lagged(IntPredicate isSilent, long askedMillis) {
+    var seats = new IntArrayList();
+    for (int cell = 0; cell < membership.directory().cells().count(); cell++) {
+      Cell state = state(cell);
+      long restMillis = (DIAL_MILLIS << Math.min(state.lags, MOST_DOUBLINGS)) - DIAL_MILLIS;
+      boolean failsAgain =
+          state.tried.isEmpty() && clock.uptimeMillis() < state.returnMillis + STAND_IN_MILLIS;
+      if (state.triedMillis + restMillis <= askedMillis
+          && judge(cell, isSilent, askedMillis, false)) {
+        if (failsAgain || !isSilent.test(of(cell))) {
+          state.returnMillis = clock.uptimeMillis() + LONG_STAND_IN_MILLIS;
+        }
+        state.lags++;
+        seats.addAll(state.silent);
+      }
+    }
+    return seats;
+  }
+
+  private boolean judge(int cell, IntPredicate isSilent, long askedMillis, boolean anyWillDo) {
+    IntList heard =
+        IntArrayList.toList(
+            cells.members(cell).intStream().filter(it -> it != peers.self() && isHeard(it)));
+    IntSet silent = IntOpenHashSet.toSet(heard.intStream().filter(isSilent));
+    if (silent.size() <= (anyWillDo ? 0 : heard.size() / 2)) {
+      return false;
+    }
+    int failed = of(cell);
+    tryAnother(cell, heard, clock.nowMillis() - (clock.uptimeMillis() - askedMillis));
+    state(cell).silent = state(cell).newest() == failed ? IntSet.of() : silent;
+    gossip.timedOut(failed);
+    return true;
   }
 
   void tick() {
     long uptimeMillis = clock.uptimeMillis();
     for (int cell = 0; cell < membership.directory().cells().count(); cell++) {
       Cell state = state(cell);
-      if (uptimeMillis - state.failedMillis >= STAND_IN_MILLIS) {
+      if (uptimeMillis >= state.returnMillis) {
+        state.lags = 0;
         state.tried.clear();
         state.standIn = NONE;
       }
@@ -136,6 +181,7 @@ final class CellRelays {
       if (peers.isUp(of(cell))) {
         state.linkedMillis = uptimeMillis;
       }
+      gossip.setStandIn(cell, state.standIn);
     }
   }
 
@@ -144,7 +190,7 @@ final class CellRelays {
     Cell state = state(cell);
     if (state.tried.isEmpty()) {
       state.tried.add(of(cell));
-      state.failedMillis = clock.uptimeMillis();
+      state.returnMillis = Math.max(state.returnMillis, clock.uptimeMillis() + STAND_IN_MILLIS);
     }
     state.triedMillis = clock.uptimeMillis();
     heard.removeAll(state.tried);

@@ -35,6 +35,11 @@ public final class Router {
   /** So many bytes that are only hashed are charged as one. */
   static final int HASHED_BYTES_PER_BYTE = 16;
 
+  private static final long WAY_MILLIS = Timing.PROMISE_MILLIS;
+
+  /** A site that has just started again must not be dialled by every author. */
+  private static final long CATCH_UP_MILLIS = 3 * Timing.PROMISE_MILLIS;
+
   /** Who brought a node's last question, which may be that node itself. */
   private record Way(int via, long untilMillis) {}
 
@@ -87,6 +92,11 @@ public final class Router {
   private final CellRelays relays;
   private final Int2ObjectMap<Way> ways = new Int2ObjectOpenHashMap<>();
 
+  /** The way that this node's last question took to each seat. */
+  private final Int2ObjectMap<Way> shown = new Int2ObjectOpenHashMap<>();
+
+  private final Int2LongMap answeredMillis = new Int2LongOpenHashMap();
+
   /** The seat that brought the last answer by a detour. */
   private int lastNeighbour;
 
@@ -119,12 +129,18 @@ public final class Router {
         IntStream.range(0, cells().count()).map(relays::of).filter(it -> it != peers.self()));
   }
 
-  /** Whether that seat's relay is this node's witness, by which it answers unless it is asked. */
-  public boolean isBehindWitness(int seat) {
+  /** Whether that seat would now answer through its relay, without a question to show the way. */
+  public boolean knowsTheWay(int seat) {
     int cell = cellOfSeat(seat);
-    return cell != NONE
-        && relays.of(cell) == cells().witness(cell, peers.self())
-        && !relays.isOutOfReach(cell);
+    if (cell == NONE || relays.isOutOfReach(cell)) {
+      return false;
+    }
+    Way way = shown.get(seat);
+    long leftMillis = way == null ? 0 : way.untilMillis - clock.uptimeMillis();
+    boolean isShown = way != null && leftMillis > 0 && relays.isRelayOrOnTrial(way.via, cell);
+    return relays.of(cell) == cells().witness(cell, peers.self())
+        ? isShown || leftMillis <= 0
+        : isShown && leftMillis > WAY_MILLIS / 2;
   }
 
   /** Whether a seat's answer may be among the frames that wait to be read. */
@@ -144,9 +160,13 @@ public final class Router {
     byte[] frame = question.toFrame();
     var direct = new IntArrayList();
     var outOfReach = new IntArrayList();
+    long untilMillis = clock.uptimeMillis() + WAY_MILLIS;
     for (int seat : seats) {
       int cell = cellOfSeat(seat);
       boolean hasRelay = cell != NONE && !relays.isOutOfReach(cell);
+      int onTrial = cell == NONE ? NONE : relays.onTrialFor(seat, cell);
+      shown.put(
+          seat, new Way(onTrial == NONE && hasRelay ? relays.of(cell) : onTrial, untilMillis));
       if (isDirect(seat) || (!hasRelay && peers.isUp(seat))) {
         direct.add(seat);
         if (peers.isUp(seat)) {
@@ -158,7 +178,6 @@ public final class Router {
       } else if (relays.of(cell) != seat) {
         tagged.send(relays.of(cell), seat, frame);
       }
-      int onTrial = cell == NONE ? NONE : relays.onTrialFor(seat, cell);
       if (onTrial == seat && !isDirect(seat)) {
         direct.add(seat);
       } else if (onTrial != seat && onTrial != NONE && onTrial != peers.self()) {
@@ -175,15 +194,33 @@ public final class Router {
 
   /**
    * Those seats have not answered what was asked at that uptime, which their relays may be to blame
-   * for. At a node that is behind, the answers are likelier to be unread.
+   * for. At a node that is behind, the answers are likelier to be unread. At first a seat is
+   * excused whose earlier answers still come in, as they do in an overload.
    *
    * @param earlier how often that question had timed out before
    */
   public void timedOut(IntPredicate isSilent, long askedMillis, int earlier) {
     if (earlier > 0 || !gossip.isBehind()) {
       relays.timedOut(
-          isSilent.and(it -> keys.wasNamedAt(it, askedMillis)), askedMillis, earlier > 0);
+          isSilent.and(it ->
+              keys.wasNamedAt(it, askedMillis)
+                  && (earlier > 1 || answeredMillis.get(it) <= askedMillis)),
+          askedMillis,
+          earlier > 0);
     }
+  }
+
+  /**
+   * Those seats have not answered what most did long ago. Where that is most of a cell, they are
+   * asked again through another relay.
+   */
+  public void lagged(IntPredicate isSilent, long askedMillis, Message question) {
+    IntPredicate shouldHaveAnswered =
+        seat ->
+            keys.wasNamedAt(seat, askedMillis)
+                && !keys.hasRestartedSince(seat, askedMillis - CATCH_UP_MILLIS)
+                && !hasUnread(seat);
+    ask(relays.lagged(isSilent.and(shouldHaveAnswered), askedMillis), question, 0);
   }
 
   /** Sends it back the way that the asker's last question came, or else the way of its pages. */
@@ -267,6 +304,7 @@ public final class Router {
   }
 
   private void answered(int seat, int via) {
+    answeredMillis.put(seat, clock.uptimeMillis());
     int cell = cellOfSeat(seat);
     if (cell != cellOfSeat(via)) {
       lastNeighbour = via;
@@ -276,7 +314,7 @@ public final class Router {
   }
 
   private void asked(int asker, int via) {
-    ways.put(asker, new Way(via, clock.uptimeMillis() + Timing.PROMISE_MILLIS));
+    ways.put(asker, new Way(via, clock.uptimeMillis() + WAY_MILLIS));
   }
 
   /** To use any other link that is up would keep it from ever closing. */

@@ -23,6 +23,7 @@ public final class RunKeys {
   private static final class Named {
     RunKey key;
     long sinceMillis;
+    boolean isLaterRun;
     @Nullable Tagger tagger;
     long agreeAtMillis = Long.MIN_VALUE;
 
@@ -63,6 +64,7 @@ public final class RunKeys {
     }
     known.key = key;
     known.sinceMillis = clock.uptimeMillis();
+    known.isLaterRun = true;
     known.tagger = null;
     return true;
   }
@@ -71,6 +73,11 @@ public final class RunKeys {
   boolean wasNamedAt(int node, long uptimeMillis) {
     Named known = named.get(node);
     return known != null && known.sinceMillis <= uptimeMillis;
+  }
+
+  boolean hasRestartedSince(int node, long uptimeMillis) {
+    Named known = named.get(node);
+    return known != null && known.isLaterRun && known.sinceMillis > uptimeMillis;
   }
 
   /** Null while this node shares no secret with that one. */

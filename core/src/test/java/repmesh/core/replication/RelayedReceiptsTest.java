@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import repmesh.core.bytes.ByteReader;
 import repmesh.core.gossip.GossipMessage;
 import repmesh.core.gossip.Item;
 import repmesh.core.log.Page;
@@ -119,6 +121,58 @@ class RelayedReceiptsTest {
 
     assertThat(count("pages_resent")).isEqualTo(resent);
     assertThat(count("acknowledgements_by_final_heads")).isEqualTo(byFinalHeads);
+  }
+
+  @Test
+  void aWitnessThatCostsNoTimeoutLosesItsRoleTooAndItsCellIsNotAskedForEachPage() {
+    int liar = seatWhere(it -> isWitness(it, 0) && cellOf(it) != cellOf(0));
+    int behind = seatWhere(it -> cellOf(it) == cellOf(liar) && it != liar && !isWitness(0, it));
+    var relayedTo = new TreeSet<Integer>();
+    mesh.filter((from, _, frame) -> from != liar || !is(MessageType.FORWARD, frame));
+    IntStream.rangeClosed(1, 6).forEach(seq -> millisToWrite(seq));
+    assertThat(count("relays_replaced")).isEqualTo(1);
+    assertThat(count("pages_resent")).isZero();
+
+    var questions = new AtomicInteger();
+    mesh.filter((from, to, frame) -> {
+      if (from == 0 && cellOf(to) == cellOf(behind)) {
+        if (is(MessageType.RELAY, frame)) {
+          relayedTo.add(to);
+        } else if (is(MessageType.FORWARD, frame)) {
+          questions.incrementAndGet();
+        }
+      }
+      return from != liar || !is(MessageType.FORWARD, frame);
+    });
+    IntStream.rangeClosed(7, 26).forEach(seq -> millisToWrite(seq));
+    mesh.run(1_000);
+
+    assertThat(questions).hasValueLessThan(4);
+    assertThat(relayedTo).as("who gets its heartbeats").hasSize(1).doesNotContain(liar);
+    assertThat(count("relays_replaced")).isEqualTo(1);
+  }
+
+  @Test
+  void withoutReceiptsPagesLeaveAtTheUsualGapAndOnlyTheOldestIsAskedAbout() {
+    var asked = new TreeSet<Long>();
+    Writes.filterEndToEnd(
+        mesh,
+        (from, to, frame) -> {
+          if (from == 0 && is(MessageType.ASK_RECEIPT, frame)) {
+            var in = new ByteReader(frame);
+            in.skip(1);
+            asked.add(AskReceipt.read(in).page().number());
+          }
+          return to != 0 || !is(MessageType.RECEIPT, frame);
+        });
+
+    for (int seq = 1; seq <= 8; seq++) {
+      mesh.node(0).post(null, verdict(seq));
+      mesh.run(Rounds.PATIENCE_MILLIS + 50);
+    }
+
+    assertThat(Writes.synced(mesh.node(0), 0, 8)).isNotNull();
+    assertThat(asked).containsExactly(1L);
   }
 
   @Test
