@@ -35,7 +35,8 @@ class ClaimPaceTest {
 
     // Two a second, and those of the 2 s before that are still being relayed.
     assertThat(claims).hasSizeBetween(8, 24);
-    assertThat(mostRefs).isLessThanOrEqualTo(12);
+    // A certificate takes up to five such gaps, and a vote has three lists.
+    assertThat(mostRefs).isLessThanOrEqualTo(15);
     story.await(node -> node.stateOf(Story.prefix(accused - 1)) == State.BLOCK);
   }
 
