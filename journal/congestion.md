@@ -1,1 +1,67 @@
 # A late mesh signs less often
+
+## The problem
+
+Every node pays for each page and heartbeat of every seat. A late author already stretched its pages to 2.25 s, but heartbeats filled the gaps, so the mesh signed as much as ever. Then timeouts added work. [Among 300 and 1,000 real nodes](full-size.md) that ended in a collapse.
+
+## Method
+
+The rig's peers are never late, and 3,000 real nodes cannot be starved at will. So 49 whole cores ran in the simulator, with the timers of 3,000 seats, each on a processor that charged for its work.
+The charges were a node's at 3,000 seats, times 3,000/49: 45 µs for a page, 25 for a heartbeat, 13 for a signature, 5 for a message, and 4.5 ns for a byte, besides 100 µs a frame. Speeds differed by up to 15% each way.
+Each seat posted four times a second and retried after a 503. Four attacks a second reached a quorum. **Load** is what the calm mesh costs, over what the median node has.
+
+The harness was a patch, and is not kept. It charges nothing for verdicts, which no gap can save, so a real mesh gains less. One run each, one seed, and the times are the median and the worst of 40 blocks in a stretch of 10 s, after at least 20 s at that load.
+
+## What multiplied
+
+Messages that a node got each second, among 49:
+
+| | calm | load 1.3 | load 2 |
+|---|--:|--:|--:|
+| pages, and heartbeats in all | 78, 78 | 33, 75 | 15, 57 |
+| `ASK_RECEIPT` | 0 | 10 | 9 |
+| `ASK_FINAL` | 0 | 7 | 15 |
+| receipts for each page | 1.0 | 2.1 | 2.1 |
+| checkpoints | 0.2 | 3.8 | 3 |
+| relays replaced | 0 | 0.1 | 1.7 |
+| items that were not needed | 2 | 18 | 16 |
+| time to block everywhere, s | 1.2 | 6.4, and rising | no block while the load lasted |
+
+Sweeps and claims fell, as they should.
+
+## Each change
+
+| | load 1.3 | load 2 | load 3 |
+|---|---|---|---|
+| Before | 6.4; 9.2 | none for 60 s | |
+| A node stretches its own gap by its own lag, up to 1 s (`4c756a8a`) | | 25; 28, nobody fresh | |
+| The same, up to 2.25 s | | 12; 15, most stale | |
+| One gap for all, which over f seats ask for | 2.2; 2.8 | 3.5; 4.6, all fresh | none for 30 s |
+| and timeouts that follow it | | | 23; 27 |
+| and a retry that reuses its page's receipts | | | 11; 15, a third fresh |
+| and fewer checkpoints, a gap of up to 4 s, and a quicker fade, together | 2.3; 4.7 | 3.5; 4.3 | 5.3; 8.1, all fresh |
+| **As landed** (`98270df5`): by transit, and over 2.25 s only if most ask | 2.3; 4.4 | 3.8; 6.8 | 6.3; 9.1, 80% fresh |
+
+At load 4 a draft of the last row was stale and took 11 to 15 s, and its queues did not grow.
+
+**Why a node's own lag is not enough.** Only the slow nodes stretch, and they drown in the pages of the fast ones.
+
+**The retry.** A post timed out a moment before its page was stored. Its retry then had the page stored again, by a question to every seat, which took as long again. Real nodes showed it as 370 entries sealed a second, of 150 posted.
+To reuse the receipts for any retry failed `RetryTest.aRetryIsAcknowledgedOnThreeCopiesToo`, so it holds only for a page on which a post has timed out.
+
+**The signal.** The age of W heartbeats while news waits did better in simulation, since it rises at once. But among 300 real nodes few frames waited: the thread waited for a CPU, and then read them all. And that age includes the gap itself, so with a site down it would feed on itself. Transit has neither fault.
+
+| fade of the request | outcome |
+|---|---|
+| 4% a second | Smoothest, but half a minute back to the usual gap |
+| Slow at first and then quick, over 10 s | A sawtooth: 16 nodes in `CongestionTest` were stale at each tooth |
+| **0.1 s a second** | Between the two |
+
+To limit the rise as well made load 3 worse, by 2 s.
+
+**Cost.** After all nodes had stalled for 4 s at load 0.7, a quarter of the answers of the next 20 s were `stale`, where none were before. Blocks took 5.5 s in the first 10 s, against 3.1.
+
+## Wrong guesses
+
+- That the longest gap could be left to f + 1 seats. With f liars, one slow seat could then have made the mesh stale.
+- That pulls and sweeps were what multiplied. They already back off.

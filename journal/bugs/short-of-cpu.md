@@ -13,3 +13,20 @@
 **Cost.** None.
 
 **Later.** On starved nodes, [the wrong answers of fresh ones](../trying-blocks-and-floods.md#short-of-cpu) all came from counting a verdict before its 200.
+
+## The missing and false blocks of a collapse
+
+One run of 100 nodes [collapsed with 1 missing and 11 false blocks](../cost-after-the-relay.md#a-hundred-real-nodes), and its record was not kept. Three starved runs at `01df880a` had the same:
+
+| run | p99 of a post | missing, false | of those at a node that said `fresh` | the same, counted from the 200 |
+|---|--:|---|---|---|
+| `burst --nodes 22 --warmup 22 --seconds 70`, on 4 cores | 78 s | 1, 9 | 1, 0 | 0, 0 |
+| the same with seed 2, on 3 cores | 77 s | 2, 27 | 2, 8 | 0, 0 |
+| `rig --nodes 1000`, with 0.12 core for 50 s | 53 s | 23, 10 | 0, 0 | 0, 0 |
+
+All were prefixes that are blocked and then cleared. A block is **missing** when it and its lift reach a node together, so the node never shows it. It is **false** when it comes after the clears were sent, and the lift later still.
+Counted from the 200, no late block or lift was at a fresh node either. No node blocked a prefix twice, and at the end all nodes of a run had the same list.
+
+Every report now has these counts, as `at_fresh_nodes` and `at_fresh_nodes_from_200`. Nodes are asked once a second, so a shorter spell of `fresh` can be missed, and one that gives no answer in 3 s counts as not fresh.
+
+[Congestion control](../congestion.md) has since made such a mesh later by less.
