@@ -69,7 +69,7 @@ With the changes up to `747cde5d`, 4 of seeds 1100201 to 1100300 failed. Before,
 | 1100218 | Eight rosters came within 9 s, and all turned `stale`. Only the trace was read |
 | 1100224, 1100276 | Not traced: among three seats, a roster or freshness took too long, as in two of the earlier seeds |
 
-Later, `simulate --scenario weightless-liars --nodes 11 --seeds 1..6` failed seeds 5 and 6, at `0c61cda8` too: a node was still `stale` 17 s after the heal. That is not traced, and no earlier commit was tried.
+Later, `simulate --scenario weightless-liars --nodes 11 --seeds 1..6` failed seeds 5 and 6, at `0c61cda8` too: a node was still `stale` 17 s after the heal. Those are the seeds in which 5 of 11 seats fork and are retired. A closing takes 7, and the liars sign none, so by [the rules](../docs/protocol/rosters.md#force) only a forced roster goes on. The scenario was older than that rule. Its operator now forces the roster in just that case, and seeds 1 to 8 pass.
 
 ## Wrong guesses
 

@@ -149,9 +149,14 @@ final class CaptureScript {
           forkers.forEach(SimulatedMachine::start);
         });
     pass(45_000);
-    run.inject(
-        "retire " + forkers, () -> new Operator(world, run.random().split()).retire(forkers));
+    var operator = new Operator(world, run.random().split());
+    run.inject("retire " + forkers, () -> operator.retire(forkers));
     pass(Operator.LOOK_AGAIN_MILLIS);
+    // A closing takes W of the old seats, and these liars sign none.
+    if (seats - forkers.size() < Promises.wideMajority(seats)) {
+      run.inject("force the roster", operator::force);
+      pass(Operator.LOOK_AGAIN_MILLIS);
+    }
   }
 
   private void outgrow(int strikeAfterMillis) {

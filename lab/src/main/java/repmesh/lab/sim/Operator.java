@@ -61,6 +61,11 @@ final class Operator {
     enrol(world.roster(), List.of());
   }
 
+  void force() {
+    world.force();
+    enrol(world.roster(), List.of());
+  }
+
   /** A node may refuse it, as while the seats that stay are down. */
   void handNewestTo(SimulatedMachine machine) {
     machine.ask(node -> {
