@@ -206,7 +206,7 @@ Their code is gone. [The second core's manual](second-core/README.md) is kept, w
 | Logs | [drafts, seals and recovery](custody.md), [whom a starting node waits for](recovery-quorum.md), [the model](custody-model.md), [refused confirmations](refused-confirmations.md), [repair](repair.md), [lying witnesses](lying-witnesses.md) |
 | Spreading news | [following logs](gossip.md), [the evidence lane](evidence-lane.md), [fresh, stale and the time](freshness.md), [seats that cannot write](silent-seats.md) |
 | Deciding | [the decision lane](decision-lane.md), [the edge of the threshold](edge-of-the-threshold.md), [one roster, one sum](roster-in-force.md), [blocks from the disk](restored-blocks.md), [attested weights](attested-weights.md) |
-| Speed | [the second core beside the first](second-core.md), [a node with a twentieth of a core](starved-node.md), [what to tell, and when](telling.md), [the untold verdicts of the dead](untold-verdicts.md), [knowing that all has been told](rounds-of-telling.md), [which verdicts hurry](patience.md), [cold verdicts](cold-verdicts.md), [cold evidence](cold-evidence.md), [packed evidence](packed-evidence.md), [after eleven minutes](steady-state.md), [cheaper pages](cheaper-pages.md), [catching up](catching-up.md), [overload](overload.md), [a mesh that is late as a whole](late-mesh.md), [a site that fails](site-failure.md), [one machine](one-machine.md), [where the CPU goes](node-cpu.md), [starting a mesh](cold-start.md) |
+| Speed | [the second core beside the first](second-core.md), [a node with a twentieth of a core](starved-node.md), [what to tell, and when](telling.md), [the untold verdicts of the dead](untold-verdicts.md), [knowing that all has been told](rounds-of-telling.md), [which verdicts hurry](patience.md), [cold verdicts](cold-verdicts.md), [cold evidence](cold-evidence.md), [packed evidence](packed-evidence.md), [after eleven minutes](steady-state.md), [cheaper pages](cheaper-pages.md), [catching up](catching-up.md), [overload](overload.md), [a mesh that is late as a whole](late-mesh.md), [congestion control](congestion.md), [a site that fails](site-failure.md), [one machine](one-machine.md), [where the CPU goes](node-cpu.md), [starting a mesh](cold-start.md) |
 | Faults | [the bugs that the checks found](bugs-found.md), [those that they missed](bugs-found-from-outside.md), [one profile](one-profile.md) |
 
 ## Bugs

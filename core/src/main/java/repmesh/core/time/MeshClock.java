@@ -33,9 +33,6 @@ public final class MeshClock {
   /** A sample has so long to settle a doubt, and those who are behind to come forward. */
   private static final long SETTLING_MILLIS = 3 * Timing.SPREAD_MILLIS;
 
-  /** A node that has lacked the time for so long no longer asks through relays, which may lie. */
-  private static final long RELAYS_MILLIS = 2 * Timing.PROMISE_MILLIS;
-
   private final Clock clock;
   private final Membership membership;
   private final Diagnostics diagnostics;
@@ -196,8 +193,16 @@ public final class MeshClock {
         certainty == Certainty.KEPT && settledMillis == uptimeMillis
             ? TimePoll.Pace.IDLE
             : TimePoll.Pace.URGENT,
-        seats -> relay.probe(seats, uptimeMillis - settledMillis > RELAYS_MILLIS));
+        seats -> relay.probe(seats, uptimeMillis - settledMillis > relaysMillis()));
     relay.tick(isDisputed || settledMillis != uptimeMillis);
+  }
+
+  /**
+   * A node that has lacked the time for so long no longer asks through relays, which may lie. To
+   * dial every seat would end a large mesh that is only slow to start.
+   */
+  private long relaysMillis() {
+    return Math.max(2 * Timing.PROMISE_MILLIS, 40 * poll.askingAllMillis());
   }
 
   /** Tells whether all seats must be asked. */

@@ -82,7 +82,7 @@ final class MissedEnds {
             && newest.stampMillis() > backMillis
             && newest.head().number() > finality.mark(log).number()
         ? Timing.PROMISE_MILLIS
-        : Timing.SPREAD_MILLIS;
+        : Timing.SPREAD_MILLIS + gossip.congestedWaitMillis();
   }
 
   /** The marks of a liar's log may never agree, so a poll in vain leaves it to the checkpoints. */
