@@ -9,6 +9,7 @@
    The first try was void, and cost 27 core-hours: the class cache held machine code for a newer processor, and half the nodes died of an illegal instruction. `node.flags` now keeps code out of it.
 3. **300 nodes on 50 machines.** Run 2 was overloaded. With twice the CPU, does the mesh keep its promises, or were the selfish relays the cause? Where does the time go?
 4. **1,000 nodes on 200 machines,** the most that 2,048 cores hold with some room at today's cost. Where does the time go, and what does a node cost among that many real peers?
+5. **500 nodes on 84 machines.** The causes of run 4's collapse grow with the square of the mesh, and 300 did not show them. Are they cured, at a third of the price of 1,000?
 
 ## Method
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import repmesh.core.guest.PlaceMessage.AskPlaces;
 import repmesh.core.guest.PlaceMessage.Places;
@@ -100,7 +101,7 @@ public final class GuestPlaces {
         open.isEmpty()
             ? Timing.SPREAD_MILLIS
             : Math.min(2 * pauseMillis, 1_000L * roster.seatCount());
-    unsettledAtRound = Set.copyOf(membership.unsettledPlaces());
+    unsettledAtRound = new TreeSet<>(membership.unsettledPlaces());
     var places = new ArrayList<>(membership.unsettledPlaces());
     Collections.shuffle(places, random);
     open.clear();
