@@ -226,7 +226,6 @@ final class Link {
     writing = true;
     traffic.writes++;
     writtenMillis = uptimeMillis;
-    Transport.delayAcknowledgement(channel);
     channel
         .writeAndFlush(outbox.take(channel.alloc(), WRITE_BYTES))
         .addListener(written -> {

@@ -28,16 +28,6 @@ final class Transport {
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
-  /**
-   * Lets the next acknowledgement wait for a frame to ride on, for 40 ms at most. Linux forgets
-   * this whenever none came.
-   */
-  static void delayAcknowledgement(SocketChannel socket) {
-    if (socket instanceof EpollSocketChannel epoll && epoll.isActive()) {
-      epoll.config().setTcpQuickAck(false);
-    }
-  }
-
   static ServerSocketChannel newServerSocket() {
     return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
