@@ -67,6 +67,7 @@ Among 6 real nodes it was 274 against 315, for 4 s more at the start. In the rig
 It is not the default. Training takes 90 s for each build, and tests start many nodes on few cores. It only brings forward what a node reaches after some minutes, so a run that uses it must say so. **The package has no class cache,** trained or not.
 
 - **`-XX:+AOTCompileEagerly` cost 20 s at each start.** It queues thousands of methods, and the JVM walks its whole queue to choose each.
+- **More inlining** gave the same code, 260 against 261 for the core's thread, and the JVM's usual limits took 6 s more before the load and 10 s in it.
 - **Training with a quarter of the thresholds** gave slower code: 161 against 134 for the core's thread. We guess that the profiles were too thin.
 
 ## What gained nothing
@@ -82,7 +83,7 @@ It is not the default. Training takes 90 s for each build, and tests start many 
 ## Left
 
 - **The collector takes 60 to 100 among 3,000.** Most of that is marking. Among 1,000, ballots kept every heartbeat of the last 50 s alive, which was 45% of all objects.
-- **A spooled page has 1,240 bytes,** of which 352 are its run key and 222 are in its signature again. Leaving those out would save a third of the spool's writes, but a record would then depend on another.
+- **A spooled page repeats 222 bytes** that its signature carries. To leave them out would cost an RSA operation at each read.
 - **One receipt for all logs.** A seat could state its marks in its heartbeat, which every node checks anyway. That would end the route for receipts: 37, and a third of the packets. But a post would wait for a checkpoint, as on [the second path](two-ways-to-acknowledge.md).
 - **Netty and the JDK's TLS** take about 25 µs for a record that is written and one that is read, beside 15 in the kernel.
 - Loading a bundle's logs ahead, so that their cache misses overlap, was not tried.
