@@ -10,6 +10,7 @@
 3. **300 nodes on 50 machines.** Run 2 was overloaded. With twice the CPU, does the mesh keep its promises, or were the selfish relays the cause? Where does the time go?
 4. **1,000 nodes on 200 machines,** the most that 2,048 cores hold with some room at today's cost. Where does the time go, and what does a node cost among that many real peers?
 5. **500 nodes on 84 machines.** The causes of run 4's collapse grow with the square of the mesh, and 300 did not show them. Are they cured, at a third of the price of 1,000?
+6. **1,000 nodes on 167 machines, with every outage.** Run 5 passed. Is the collapse cured at 1,000, and with it what failed [there before](full-size.md#a-thousand-nodes): writes after a heal, wiped nodes, a restart of all?
 
 ## Method
 
@@ -26,6 +27,7 @@ A tenth of the seats collude and are `--selfish`, and a guest joins for every fi
 | 2 | `cef52b5f` | 300, 25 | 10.1; 15.5 | 29 | 0.49, all there was | **broken:** 1,880 late blocks, 70 late lifts, 14 false blocks | 27 + 19 |
 | 3 | `c2103707` | 300, 50 | not judged | mean 1.0 | 0.43 | **not judged.** Five of 850 polls of a host found stale nodes, and the nodes that were watched gave no 503 in the timed minute | 36 |
 | 4 | `c2103707` | 1,000, 200 | 46; 67 | 87 | 0.99 | **broken:** 3,678 late blocks, 20 missing, 29 false, 32 late lifts, 36 disagreements, 331,558 entries never acknowledged | 225 |
+| 5 | `6f5b2b7a` | 500, 84 | 1.4; 6.5 | 1.2 | 0.33 | kept | 66 |
 
 Counted from the 200, no breach of runs 2 and 4 was at a node that said `fresh`. [Where run 4's time went](where-the-time-goes.md).
 
