@@ -339,6 +339,22 @@ tests:
               summary: "The policy lets a few sites block without a quorum. See who did: repmesh policy list"
       - {alertname: RepmeshWatchesPromoted, eval_time: 3m}
 
+  - name: an outlier is told once most nodes see one
+    interval: 1m
+    input_series:
+      - {series: 'repmesh_outliers{job="repmesh", instance="a"}', values: 1x9}
+      - {series: 'repmesh_outliers{job="repmesh", instance="b"}', values: 0x4 1x4}
+      - {series: 'repmesh_state{job="repmesh", instance="a", state="fresh"}', values: 1x9}
+      - {series: 'repmesh_state{job="repmesh", instance="b", state="fresh"}', values: 1x9}
+    alert_rule_test:
+      - {alertname: RepmeshOutlier, eval_time: 4m}
+      - alertname: RepmeshOutlier
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: repmesh}
+            exp_annotations:
+              summary: "A seat behaves unlike the rest, and may be captured. Run: repmesh reporters --outliers"
+
   - name: a shared mistake is told once most fresh nodes see it, and until it is over
     interval: 1m
     input_series:

@@ -224,6 +224,13 @@ groups:
         annotations:
           summary: "The policy lets a few sites block without a quorum. See who did: repmesh policy list"
 
+      - alert: RepmeshOutlier
+        expr: quantile by (job) (0.5, repmesh_outliers and ignoring (state) repmesh:counted_view) >= 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A seat behaves unlike the rest, and may be captured. Run: repmesh reporters --outliers"
+
       - alert: RepmeshLogForked
         # Without a sample of an hour ago, any fork may be new.
         expr: |

@@ -1,5 +1,6 @@
 package repmesh.core;
 
+import java.util.function.BiConsumer;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -138,6 +139,7 @@ public final class MeshCore {
   private final LateOutcomes lateOutcomes;
   private final Rules rules;
   private final Every expiryReviews = new Every(Timing.PROMISE_MILLIS);
+  private BiConsumer<Page, List<Entry>> pageListener = (_, _) -> {};
   private long tickDueMillis;
   private long signedUptimeMillis = Integer.MIN_VALUE;
   private long confidenceHeard;
@@ -421,6 +423,11 @@ public final class MeshCore {
   /** The sum over the entries of all seats' pages that were new when they came. */
   public long confidenceHeard() {
     return confidenceHeard;
+  }
+
+  /** For monitoring: it hears each page that is new here, and must change nothing. */
+  public void onPage(BiConsumer<Page, List<Entry>> next) {
+    pageListener = next;
   }
 
   public long meshMillis() {
@@ -825,6 +832,7 @@ public final class MeshCore {
         confidenceHeard += PackedEntries.of(entries).totalConfidence();
       }
       pool.heard(page, entries);
+      pageListener.accept(page, entries);
     }
 
     @Override

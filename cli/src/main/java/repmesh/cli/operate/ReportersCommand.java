@@ -25,6 +25,7 @@ import tools.jackson.databind.node.ObjectNode;
     footer = {
       "  repmesh reporters",
       "  repmesh reporters --site frankfurt",
+      "  repmesh reporters --outliers",
       "  repmesh reporters sensor-7"
     })
 public final class ReportersCommand implements Callable<Integer> {
@@ -39,6 +40,9 @@ public final class ReportersCommand implements Callable<Integer> {
 
   @Option(names = "--site", paramLabel = "SITE", description = "Only those at this site.")
   private @Nullable String site;
+
+  @Option(names = "--outliers", description = "Only the seats that behave unlike the rest, and how.")
+  private boolean onlyOutliers;
 
   @Mixin private RunningNode node;
   @Mixin private Result result;
@@ -60,6 +64,11 @@ public final class ReportersCommand implements Callable<Integer> {
             .toList();
     if (listed.isEmpty()) {
       throw new IOException("no reporter is at '%s'; leave out --site to see them".formatted(site));
+    }
+    if (onlyOutliers) {
+      List<JsonNode> outliers = listed.stream().filter(each -> each.has("outlier")).toList();
+      result.print(outlierTable(outliers) + mark, Map.of("reporters", outliers, "stale", stale));
+      return 0;
     }
     result.print(table(listed) + mark, Map.of("reporters", listed, "stale", stale));
     return 0;
@@ -108,6 +117,18 @@ public final class ReportersCommand implements Callable<Integer> {
     return table;
   }
 
+  private static String outlierTable(List<JsonNode> outliers) {
+    var table = new Table("NAME", "SITE", "CREDIBILITY", "WHY");
+    for (JsonNode reporter : outliers) {
+      table.row(
+          reporter.required("name").asString(),
+          reporter.required("site").asString(),
+          Show.decimal(reporter.required("credibility")),
+          reporter.required("outlier").asString());
+    }
+    return outliers.isEmpty() ? "No seat behaves unlike the rest." : table.toString();
+  }
+
   private static Table details(JsonNode reporter) {
     return new Table()
         .row("name", reporter.required("name").asString())
@@ -127,7 +148,8 @@ public final class ReportersCommand implements Callable<Integer> {
   }
 
   private static String reason(JsonNode reporter, String otherwise) {
-    return reporter.hasNonNull("reason") ? reporter.required("reason").asString() : otherwise;
+    String credit = reporter.hasNonNull("reason") ? reporter.required("reason").asString() : otherwise;
+    return (credit + " " + reporter.path("outlier").asString("")).strip();
   }
 
   private static String standing(JsonNode reporter) {
@@ -140,7 +162,10 @@ public final class ReportersCommand implements Callable<Integer> {
     if (reporter.required("probation").asBoolean()) {
       return "probation";
     }
-    return reporter.required("discredited").asBoolean() ? "discredited" : "seat";
+    if (reporter.required("discredited").asBoolean()) {
+      return "discredited";
+    }
+    return reporter.has("outlier") ? "outlier" : "seat";
   }
 
   private static boolean isGuest(JsonNode reporter) {

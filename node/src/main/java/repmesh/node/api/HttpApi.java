@@ -140,7 +140,8 @@ public final class HttpApi implements AutoCloseable {
         new LogRoutes(core, answers, metrics::acknowledged, server::expectPageIn).routes());
     routes.addAll(
         new DecisionRoutes(core, walks, offload, events, streams, withRoomForReporters()).routes());
-    routes.addAll(new StatusRoutes(core, threshold, enforcers, sensors, answers).routes());
+    routes.addAll(
+        new StatusRoutes(core, threshold, enforcers, sensors, surveyor, answers).routes());
     routes.add(new WhyRoute(core, backing.history(), answers).route());
     routes.addAll(new RosterRoutes(core).routes());
     routes.addAll(new PolicyRoutes(core, partnerLists).routes());

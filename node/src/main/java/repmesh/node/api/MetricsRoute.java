@@ -95,6 +95,7 @@ final class MetricsRoute {
     out.put("core_wait_seconds", surveyor.coreWaitMillis() / 1e3);
     out.put("policy_paused", glance.interventions.isPaused());
     out.put("policy_promoted", glance.interventions.promotedSites() > 0);
+    out.put("outliers", surveyor.outliers().size());
     out.put("roster_version", (double) glance.rosterVersion);
   }
 

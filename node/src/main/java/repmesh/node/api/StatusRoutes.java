@@ -33,6 +33,7 @@ final class StatusRoutes {
   private static final int MOST_NAMED = 5;
 
   private final CoreCalls core;
+  private final Surveyor surveyor;
   private final double threshold;
   private final EnforcerRoutes enforcers;
   private final SensorRoutes sensors;
@@ -64,7 +65,8 @@ final class StatusRoutes {
     }
   }
 
-  private record Row(Standing standing, Conduct conduct, boolean forked, long lastSeq) {}
+  private record Row(
+      Standing standing, Conduct conduct, boolean forked, long lastSeq, List<String> outlier) {}
 
   private record Rows(List<Row> rows, boolean stale) {}
 
@@ -73,7 +75,9 @@ final class StatusRoutes {
       double threshold,
       EnforcerRoutes enforcers,
       SensorRoutes sensors,
+      Surveyor surveyor,
       Budget answers) {
+    this.surveyor = surveyor;
     this.sensors = sensors;
     this.enforcers = enforcers;
     this.core = core;
@@ -217,7 +221,7 @@ final class StatusRoutes {
     return warnings;
   }
 
-  private static List<Row> standings(Core node) {
+  private List<Row> standings(Core node) {
     Set<Integer> forked = Set.copyOf(node.status().forked());
     return node.standings().stream()
         .map(each ->
@@ -225,7 +229,8 @@ final class StatusRoutes {
                 each,
                 node.conduct(each.reporter()),
                 forked.contains(each.reporter().number()),
-                node.lastSeq(each.reporter().number())))
+                node.lastSeq(each.reporter().number()),
+                surveyor.outliers().getOrDefault(each.reporter().number(), List.of())))
         .toList();
   }
 
@@ -251,6 +256,9 @@ final class StatusRoutes {
     out.writeNumberProperty("wrong_recently", row.conduct.wrongLately());
     out.writeNumberProperty("right_recently", row.conduct.rightLately());
     out.writeNumberProperty("last_seq", row.lastSeq);
+    if (!row.outlier.isEmpty()) {
+      out.writeStringProperty("outlier", String.join(" ", row.outlier));
+    }
   }
 
   private static void writeIdentity(Reporter reporter, JsonGenerator out) {

@@ -1,5 +1,7 @@
 package repmesh.node.api;
 
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -9,8 +11,10 @@ import repmesh.core.status.Condition;
 import repmesh.node.logbook.Logbook;
 import repmesh.node.monitor.Chronicle;
 import repmesh.node.monitor.History;
+import repmesh.node.monitor.Outliers;
 import repmesh.node.monitor.Roll;
 import repmesh.node.monitor.Survey;
+import repmesh.node.seam.Core;
 
 /**
  * Surveys the mesh at a steady pace, and answers from the last survey. So the core does the same
@@ -29,6 +33,11 @@ final class Surveyor {
   private final Chronicle chronicle = new Chronicle(LOG);
   private CompletableFuture<Survey> latest = new CompletableFuture<>();
   private boolean waiting;
+
+  /** For the core's thread. */
+  private @Nullable Outliers outliers;
+
+  private volatile Map<Integer, List<String>> outlierReasons = Map.of();
   private boolean hasDiskFailed;
   private Optional<String> unreadyReason = Optional.of("it has only just started");
   private CompletableFuture<Optional<String>> nextReadiness =
@@ -52,7 +61,7 @@ final class Surveyor {
       var _ =
           core.ask(node ->
                   new Glance(
-                      Roll.call(node),
+                      callRoll(node),
                       node.status().diskFailure() != null,
                       node.hasWholeEvidence(),
                       node.unreadyReason()))
@@ -69,6 +78,11 @@ final class Surveyor {
   /** Completes at once, except just after the start. */
   CompletableFuture<Survey> latest() {
     return latest;
+  }
+
+  /** Why seats are outliers, by reporter number. For any thread. */
+  Map<Integer, List<String>> outliers() {
+    return outlierReasons;
   }
 
   History history() {
@@ -112,6 +126,17 @@ final class Surveyor {
 
   private static CompletableFuture<Boolean> after(long millis) {
     return new CompletableFuture<Boolean>().completeOnTimeout(true, millis, TimeUnit.MILLISECONDS);
+  }
+
+  private Roll callRoll(Core node) {
+    Roll roll = Roll.call(node);
+    outliers = outliers == null ? Outliers.listeningTo(node) : outliers;
+    outliers.step(
+        roll.seats().stream().map(seat -> seat.standing().reporter().number()).toList(),
+        !node.isPartial(),
+        node.meshMillis());
+    outlierReasons = outliers.reasons();
+    return roll;
   }
 
   private void take(Glance glance) {

@@ -25,6 +25,7 @@ import repmesh.core.explain.EntryQuery;
 import repmesh.core.explain.Explanation;
 import repmesh.core.explain.Question;
 import repmesh.core.host.Timing;
+import repmesh.core.log.Page;
 import repmesh.core.log.Sections;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Prefix;
@@ -364,6 +365,11 @@ public final class Core {
   /** Entries from before this time are no longer kept. 0 if none has expired. */
   public long expiredBeforeMillis() {
     return core.expiredBeforeMillis();
+  }
+
+  /** For monitoring: it hears each page that is new here, and must change nothing. */
+  public void onPage(BiConsumer<Page, List<Entry>> listener) {
+    core.onPage(listener);
   }
 
   public long meshMillis() {

@@ -1,4 +1,4 @@
-// The least credible reporters, or those that the filter names.
+// The outliers and the least credible reporters, or those that the filter names.
 
 import { $, count, credibilityCell, el, notice, pill, refill, set, table } from "./dom.js";
 import { follow } from "./rounds.js";
@@ -13,7 +13,7 @@ let reporters;
 let openId;
 
 export function followReporters() {
-  $("reporter-filter").oninput = draw;
+  $("reporter-filter").oninput = $("reporter-outliers").onchange = draw;
   $("reporters").onclick = (event) => {
     const id = event.target.closest("tbody tr")?.querySelector("button")?.value;
     if (id === undefined) return;
@@ -26,7 +26,7 @@ export function followReporters() {
     everyMs: () => Math.max(LEAST_PAUSE_MS, PAUSE_MS_PER_REPORTER * reporters.length),
     show(answer) {
       // Guests weigh nothing, and would otherwise fill the top.
-      reporters = answer.reporters.toSorted((a, b) => a.guest - b.guest || a.credibility - b.credibility);
+      reporters = answer.reporters.toSorted((a, b) => a.guest - b.guest || !a.outlier - !b.outlier || a.credibility - b.credibility);
       draw();
     },
     clear(words, isError) {
@@ -44,7 +44,7 @@ export function filterReporters(site) {
 
 function draw() {
   if (!reporters) return;
-  const found = matching($("reporter-filter").value.trim().toLowerCase());
+  const found = matching($("reporter-filter").value.trim().toLowerCase()).filter((it) => it.outlier || !$("reporter-outliers").checked);
   $("reporter-count").textContent = found.length > ROWS ? `lowest ${ROWS} of ${count(found.length)}` : count(found.length);
   refill($("reporters"), table(["Name", "Site", "Credibility", ""], found.slice(0, ROWS).flatMap(rows)));
 }
@@ -66,14 +66,14 @@ function rows(reporter) {
     credibilityCell(reporter.credibility),
     el("td.num", mark(reporter)),
   );
-  if (reporter.id !== openId) return [line];
-  const reason = el("td.reason", reporter.reason ?? "In full credit.", el("p.mono.soft", reporter.id));
+  if (reporter.id !== openId && !$("reporter-outliers").checked) return [line];
+  const reason = el("td.reason", reporter.reason ?? "In full credit.", reporter.outlier && el("p", reporter.outlier), el("p.mono.soft", reporter.id));
   return [line, el("tr", set(reason, { colSpan: 4 }))];
 }
 
-function mark({ forked, guest, probation, discredited }) {
+function mark({ forked, guest, probation, discredited, outlier }) {
   if (forked) return pill("block", "forked");
   if (guest) return pill("none", "guest");
   if (probation) return pill("none", "probation");
-  return discredited && pill("watch", "discredited");
+  return discredited ? pill("watch", "discredited") : outlier && pill("warn", "outlier");
 }
