@@ -1,9 +1,9 @@
 package repmesh.core;
 
-import java.util.function.BiConsumer;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -41,7 +41,9 @@ public final class ReportersCommand implements Callable<Integer> {
   @Option(names = "--site", paramLabel = "SITE", description = "Only those at this site.")
   private @Nullable String site;
 
-  @Option(names = "--outliers", description = "Only the seats that behave unlike the rest, and how.")
+  @Option(
+      names = "--outliers",
+      description = "Only the seats that behave unlike the rest, and how.")
   private boolean onlyOutliers;
 
   @Mixin private RunningNode node;
@@ -148,7 +150,8 @@ public final class ReportersCommand implements Callable<Integer> {
   }
 
   private static String reason(JsonNode reporter, String otherwise) {
-    String credit = reporter.hasNonNull("reason") ? reporter.required("reason").asString() : otherwise;
+    String credit =
+        reporter.hasNonNull("reason") ? reporter.required("reason").asString() : otherwise;
     return (credit + " " + reporter.path("outlier").asString("")).strip();
   }
 

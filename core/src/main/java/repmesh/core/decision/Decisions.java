@@ -375,7 +375,7 @@ public final class Decisions {
         reviewsWatches = false;
       }
     }
-    return early.step(nowMillis, prefix -> change(prefix, () -> reviewEarly(prefix, nowMillis)))
+    return early.step(prefix -> change(prefix, () -> reviewEarly(prefix, nowMillis)))
         || unreviewed != null;
   }
 

@@ -1,14 +1,14 @@
 package repmesh.core.decision;
 
+import java.util.ArrayDeque;
 import java.util.Collections;
-import java.util.Comparator;
+import java.util.Deque;
 import java.util.Iterator;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.certification.Certification;
+import repmesh.core.decision.PooledBlocks.Shown;
 import repmesh.core.decision.state.Block;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
@@ -36,9 +36,8 @@ final class EarlyBlocks {
   private final PackedPrefixSet watched;
   private final SiteTally tally = new SiteTally();
   private final CompactMap<Prefix, Boolean> accused;
-  private final CompactMap<Prefix, Block> byPrefix;
-  private final NavigableSet<Block> byEnd =
-      new TreeSet<>(Comparator.comparingLong(Block::untilMillis).thenComparing(Block::prefix));
+  private final ShownBlocks blocks;
+  private final Deque<Shown> ended = new ArrayDeque<>();
   private EarlyRule configured = EarlyRule.OFF;
   private EarlyRule rule = EarlyRule.OFF;
   private Interventions policy = Interventions.NONE;
@@ -54,7 +53,7 @@ final class EarlyBlocks {
     this.certification = certification;
     this.watched = watched;
     accused = new CompactMap<>(salt);
-    byPrefix = new CompactMap<>(salt);
+    blocks = new ShownBlocks(salt);
   }
 
   void configure(EarlyRule next) {
@@ -78,15 +77,16 @@ final class EarlyBlocks {
   }
 
   boolean has(Prefix prefix) {
-    return byPrefix.containsKey(prefix);
+    return blocks.get(prefix) != null;
   }
 
   @Nullable Block get(Prefix prefix) {
-    return byPrefix.get(prefix);
+    Shown shown = blocks.get(prefix);
+    return shown == null ? null : new Block(prefix, shown.sinceMillis(), shown.endMillis());
   }
 
   Set<Prefix> snapshot() {
-    return byPrefix.keySnapshot();
+    return blocks.snapshot();
   }
 
   /** Only grows. */
@@ -103,6 +103,9 @@ final class EarlyBlocks {
 
   /** The reviewer must {@link #review} each prefix that it is given, here and in a step. */
   void tick(long nowMillis, Consumer<Prefix> reviewer) {
+    if (ended.isEmpty()) {
+      ended.addAll(blocks.endingBy(nowMillis));
+    }
     if (!slowRound.hasNext()) {
       slowRound = isOn() ? watched.copy().iterator() : Collections.emptyIterator();
     }
@@ -119,11 +122,11 @@ final class EarlyBlocks {
   }
 
   /** Does a few milliseconds of what is due, and tells whether there is more. */
-  boolean step(long nowMillis, Consumer<Prefix> reviewer) {
+  boolean step(Consumer<Prefix> reviewer) {
     for (long until = work() + WORK_PER_STEP; work() < until; ) {
       long before = work();
-      if (!byEnd.isEmpty() && byEnd.first().untilMillis() <= nowMillis) {
-        reviewer.accept(byEnd.first().prefix());
+      if (!ended.isEmpty()) {
+        reviewer.accept(ended.remove().prefix());
       } else if (leftOfRound > 0) {
         leftOfRound--;
         Prefix prefix = accused.firstKey();
@@ -140,28 +143,22 @@ final class EarlyBlocks {
   /** A block begins with the verdict that completes it, which a restart finds again. */
   void review(Prefix prefix, boolean isEligible, long nowMillis) {
     reviews++;
-    Block before = byPrefix.get(prefix);
-    boolean hasRoom = byPrefix.size() - (before == null ? 0 : 1) < rule.cap();
+    Shown before = blocks.get(prefix);
+    boolean hasRoom = blocks.size() - (before == null ? 0 : 1) < rule.cap();
     SiteTally.Result found = isEligible && hasRoom ? tally(prefix, nowMillis) : null;
     long newestMillis = found == null ? 0 : Math.min(found.newestMillis(), nowMillis);
     long untilMillis = newestMillis + rule.holdMillis();
     if (found == null || found.sites() < rule.sites() || untilMillis <= nowMillis) {
       end(prefix);
-    } else if (before == null || before.untilMillis() != untilMillis) {
-      end(prefix);
+    } else {
       long sinceMillis =
           before != null ? before.sinceMillis() : Math.max(newestMillis, policy.promotedMillis());
-      var block = new Block(prefix, sinceMillis, untilMillis);
-      byPrefix.put(prefix, block);
-      byEnd.add(block);
+      blocks.put(new Shown(prefix, newestMillis, untilMillis, sinceMillis, true));
     }
   }
 
   void end(Prefix prefix) {
-    Block block = byPrefix.remove(prefix);
-    if (block != null) {
-      byEnd.remove(block);
-    }
+    blocks.remove(prefix);
   }
 
   /** Of the live accusations that no quorum of clears and no lift has ended. */

@@ -14,8 +14,8 @@ import repmesh.core.table.CompactMap;
 import repmesh.core.table.Salt;
 
 /**
- * The pooled blocks, by prefix and by the tick in which they end. Each step down a large tree waits
- * for memory, so only the ticks are in one.
+ * Blocks, by prefix and by the tick in which they end. Each step down a large tree waits for
+ * memory, so only the ticks are in one.
  */
 final class ShownBlocks {
   /** A link in the ring of the blocks that are filed under one tick. */
@@ -87,6 +87,10 @@ final class ShownBlocks {
     if (row != null) {
       row.unlink();
     }
+  }
+
+  int size() {
+    return rows.size();
   }
 
   Set<Prefix> snapshot() {
