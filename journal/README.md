@@ -101,6 +101,8 @@ The core was written three times, and "the third core" is today's. **Start with 
 ### Operating
 
 - [A signed policy for the fleet](signed-policy.md)
+- [Pausing, lifting and promoting blocks](interventions.md)
+- [Finding the seats that behave unlike the rest](outliers.md)
 - [Replacing enrolment keys, and one word for all disks](replacing-keys.md)
 - [Answering why](why.md), and [after a change of roster](why-after-a-change-of-roster.md)
 - [Explaining on the third core](explaining.md)

@@ -5,18 +5,24 @@ import static repmesh.cli.Mesh.names;
 import static repmesh.cli.Mesh.nowAt;
 import static repmesh.cli.Mesh.soonAt;
 import static repmesh.cli.Mesh.soonBlockedAt;
+import static repmesh.cli.Mesh.within;
 import static repmesh.cli.Run.inThisProcess;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.Layout;
 
-/** The steps of docs/interventions.md. Each site has one seat, so three at 0.5 are no quorum. */
+/**
+ * The steps of docs/interventions.md, and outliers. Each site has one seat, so three at 0.5 are no
+ * quorum.
+ */
 class InterventionsIT {
   @RegisterExtension
   static final Mesh MESH = new Mesh(Layout.uneven(8, 8).with("enforce.list.mode", "enforce"));
@@ -93,6 +99,24 @@ class InterventionsIT {
 
     atCluster("policy", "promote", "--end").succeeds();
     soonAt(MESH.nodes(), node -> assertThat(listOf(node)).content().doesNotContain(bot));
+  }
+
+  @Test
+  void aSeatThatSmearsIsNamedAndKeepsItsWeight() {
+    Api captured = MESH.node(6);
+    captured.attack(
+        IntStream.range(0, 5_000)
+            .mapToObj(i -> "45.%d.%d.0/24".formatted(i / 256, i % 256))
+            .toList(),
+        0.1);
+
+    within(Duration.ofMinutes(2))
+        .untilAsserted(() ->
+            assertThat(atCluster("reporters", "--outliers").succeeds().out().lines())
+                .hasSize(2)
+                .last()
+                .asString()
+                .contains(captured.name(), "1.00", "no other site shares"));
   }
 
   private static void accuse(String prefix, double confidence) {

@@ -107,7 +107,9 @@ public final class WhyCommand implements Callable<Integer> {
         && Set.of("none", "watch", "limit", "paused").contains(why.required("state").asString())) {
       JsonNode inside = node.getJson("/v1/blocks/newest?local=true&limit=1&within=" + asked);
       long blocks =
-          inside.path("distinct_total").asLong(0) - inside.path("limited_total").asLong(0);
+          inside.path("distinct_total").asLong(0)
+              - inside.path("limited_total").asLong(0)
+              - inside.path("paused_total").asLong(0);
       if (blocks > 0) {
         why.put("blocks_inside", blocks);
       }

@@ -62,6 +62,8 @@ final class WhyReport {
     String prefix = why.required("prefix").asString();
     String asked = why.required("asked").asString();
     Instant now = Instant.parse(why.required("at").asString());
+    String began =
+        why.required("state").asString().equals("paused") ? "quorum since" : "blocked since";
     var table =
         new Table()
             .row("prefix", prefix.equals(asked) ? prefix : prefix + ", which holds " + asked)
@@ -76,13 +78,13 @@ final class WhyReport {
     if (isOfThePast()) {
       table.row("as of", Show.time(why.required("at")));
       if (why.hasNonNull("until")) {
-        table.row("blocked since", Show.time(why.required("since")));
+        table.row(began, Show.time(why.required("since")));
         table.row("held at least until", Show.time(why.required("until")) + ", unless lifted");
       }
     } else if (why.hasNonNull("until")) {
       JsonNode since = why.required("since");
       JsonNode until = why.required("until");
-      table.row("blocked since", "%s, %s".formatted(Show.time(since), Show.fromNow(since, now)));
+      table.row(began, "%s, %s".formatted(Show.time(since), Show.fromNow(since, now)));
       table.row(
           "expires",
           "%s, %s, unless it is accused again"

@@ -411,7 +411,7 @@ public final class Decisions {
   }
 
   private long accusedSinceMillis(Prefix prefix) {
-    Accusation own = accusationOf(prefix);
+    Accusation own = unenforced.policy().isPaused() ? accusationOf(prefix) : null;
     if (own == null) {
       return NEVER;
     }

@@ -131,7 +131,7 @@ final class Surveyor {
   private Roll callRoll(Core node) {
     Roll roll = Roll.call(node);
     outliers = outliers == null ? Outliers.listeningTo(node) : outliers;
-    outliers.step(
+    outliers.advance(
         roll.seats().stream().map(seat -> seat.standing().reporter().number()).toList(),
         !node.isPartial(),
         node.meshMillis());

@@ -27,7 +27,10 @@ import repmesh.node.seam.Core;
  * seat. For one thread.
  */
 public final class Outliers {
-  static final int STEPS_PER_PERIOD = 10;
+  /** A step is a second. */
+  private static final int STEPS_PER_PERIOD = 10;
+
+  private static final int MOST_STEPS_AT_ONCE = 3;
 
   /** The closed period is checked in the last steps of the next, a part of the seats in each. */
   private static final int CHECKING_STEPS = 5;
@@ -60,6 +63,7 @@ public final class Outliers {
   private Map<Integer, List<String>> reasons = Map.of();
   private int sampleSize = 1;
   private long steps;
+  private long second;
   private double earlierEntries;
   private double usualUnshared;
 
@@ -97,8 +101,16 @@ public final class Outliers {
     }
   }
 
-  /** Comes once a second. A node that lacks evidence would take much for unshared. */
-  public void step(List<Integer> seats, boolean hasWholeEvidence, long nowMillis) {
+  /** Comes every second or two. A node that lacks evidence would take much for unshared. */
+  public void advance(List<Integer> seats, boolean hasWholeEvidence, long nowMillis) {
+    // A longer delay only stretches a period, for all seats alike.
+    for (long due = Math.min(nowMillis / 1_000 - second, MOST_STEPS_AT_ONCE); due > 0; due--) {
+      step(seats, hasWholeEvidence, nowMillis);
+    }
+    second = nowMillis / 1_000;
+  }
+
+  private void step(List<Integer> seats, boolean hasWholeEvidence, long nowMillis) {
     sampleSize =
         Math.clamp(SAMPLES_PER_PERIOD / Math.max(1, seats.size()), 1, MOST_SAMPLES_PER_SEAT);
     int left = STEPS_PER_PERIOD - 1 - (int) (steps++ % STEPS_PER_PERIOD);

@@ -128,7 +128,7 @@ final class SeatActivity {
   }
 
   void close() {
-    peak = Math.max(peak * PEAK_DECAY, closed.entries);
+    peak = Math.max(peak * PEAK_DECAY, (double) closed.entries);
     closed = open;
     open = new Period();
   }

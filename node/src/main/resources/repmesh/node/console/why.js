@@ -173,7 +173,7 @@ const links = (prefixes) => prefixes.map(({ prefix, state }) => whyLink(prefix, 
 const others = (prefixes) => prefixes.length > 0 && el("p.others", "Also within", links(prefixes));
 
 function blocksInside() {
-  const total = insidePath() && inside ? inside.distinct_total - (inside.limited_total ?? 0) : 0;
+  const total = insidePath() && inside ? inside.distinct_total - (inside.limited_total ?? 0) - (inside.paused_total ?? 0) : 0;
   if (total <= 0) return null;
   const listed = Object.entries({ denied: inside.denied, block: inside.blocks, local: inside.local, early: inside.early });
   const rows = listed.flatMap(([state, some = []]) => some.map(({ prefix, certified }) => ({ prefix, state: certified === false ? "local" : state })));

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -68,6 +69,19 @@ final class ConsoleUseTest {
     browser.run("location.hash = 'token=read-token'");
     browser.see("#identity", "node-0");
     assertThat(browser.evaluate("location.href")).isEqualTo(mesh.url(0));
+  }
+
+  @Test
+  void aLiftIsShownWithThoseWhoSignedIt() {
+    String prefix = "45.77.1.0/24";
+    mesh.say("attack", List.of(prefix), 0, 1);
+    browser.open(mesh.url(0) + "#token=read-token&why=" + prefix);
+    browser.see("#why", "Blocked");
+    String lift = mesh.signedPolicy("lift", prefix, "<b>ticket 7</b>").format();
+    Awaitility.await().until(() -> mesh.client(0).post("/v1/policy/changes", lift).status() == 200);
+
+    browser.see("#interventions", prefix, "key-0 and key-1", "<b>ticket 7</b>");
+    browser.see("#why", "key-0 lifted " + prefix);
   }
 
   @Test

@@ -37,7 +37,8 @@ class OutliersTest {
     run(30, seat -> outliers.heard(seat, usual));
 
     assertThat(outliers.reasons()).containsOnlyKeys(3);
-    assertThat(outliers.reasons().get(3).toString())
+    assertThat(outliers.reasons().get(3))
+        .asString()
         .contains("rate jumped", "no other site", "" + LONE);
     run(3_600, seat -> outliers.heard(seat, usual));
     assertThat(outliers.reasons()).isEmpty();
@@ -62,7 +63,7 @@ class OutliersTest {
     }
     run(29, _ -> {});
     assertThat(outliers.reasons()).containsOnlyKeys(1, 2);
-    assertThat(outliers.reasons().get(2).toString()).contains("6 clears of certified blocks");
+    assertThat(outliers.reasons().get(2)).asString().contains("6 clears of certified blocks");
 
     othersAgree = true;
     run(10, _ -> {});
@@ -93,7 +94,7 @@ class OutliersTest {
     for (int i = 0; i < seconds; i++) {
       seats.forEach(eachSeat::accept);
       nowMillis += 1_000;
-      outliers.step(seats, isWhole, nowMillis);
+      outliers.advance(seats, isWhole, nowMillis);
     }
   }
 
