@@ -2,7 +2,7 @@
 
 ## The problem
 
-Among 3,000, the links, the API, the spool, receipts, marks and sweeps took 0.42 core at 4,620 pages a second, and the collector and compilers 0.15 more. The aim was 0.2 at 7,500 pages. **It is missed:** they now take about 0.34 at 4,620, and the JVM as much as before unless its cache is trained.
+Among 3,000, the links, the API, the spool, receipts, marks and sweeps took 0.42 core at 4,620 pages a second, and the collector and compilers 0.15 more. The aim was 0.2 at 7,500 pages. **It is missed:** at 4,620 pages they now take 0.35, and the JVM 0.11 with a trained cache. 7,500 pages were not run.
 
 All runs were on eight cores of an EPYC machine that other work crowded, **one run each.** Figures are thousandths of a core. The same code differs by about a tenth between runs, so a gain under that is not shown.
 
@@ -39,7 +39,9 @@ The node takes about 70 µs. Over half of that does not follow the pages: packet
 | TCP segments sent, a second | 2,327 | 2,116 | 1,942 | |
 | Median ms to acknowledge | 777 | 806 | 766 | |
 
-The first column's machine was the slowest: its signatures took half as much again. So some of each row's gain is the machine's. Run keys came later, and made a spooled page twice as large.
+The first column's machine was the slowest: its signatures took half as much again. So some of each row's gain is the machine's. Run keys came later, with longer records and more to decode. With them and a trained cache, at `a0057c31`, the sum was 347 and the whole node 959, where it had been 1,477.
+
+Among 500 real nodes, at about that commit, a node wrote to its links 740 times a second, and sent 180 `FORWARD`, for 765 pages and heartbeats.
 
 These were not measured by themselves:
 
@@ -82,7 +84,7 @@ It is not the default. Training takes 90 s for each build, and tests start many 
 
 ## Left
 
-- **The collector takes 60 to 100 among 3,000.** Most of that is marking. Among 1,000, ballots kept every heartbeat of the last 50 s alive, which was 45% of all objects.
+- **The collector takes 53 among 3,000.** It took 100 while closed ballots kept every heartbeat of the last 50 s alive. A histogram of the heap showed that, and no flag helped.
 - **A spooled page repeats 222 bytes** that its signature carries. To leave them out would cost an RSA operation at each read.
 - **One receipt for all logs.** A seat could state its marks in its heartbeat, which every node checks anyway. That would end the route for receipts: 37, and a third of the packets. But a post would wait for a checkpoint, as on [the second path](two-ways-to-acknowledge.md).
 - **Netty and the JDK's TLS** take about 25 µs for a record that is written and one that is read, beside 15 in the kernel.
