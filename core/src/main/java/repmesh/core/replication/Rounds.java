@@ -339,7 +339,9 @@ final class Rounds {
   private boolean isOverdue(Round round) {
     long lateMillis = clock.uptimeMillis() - round.dueMillis - gossip.congestedWaitMillis();
     if (!gossip.isBehind()) {
-      return lateMillis >= peers.readingMillis();
+      // If hardly anyone has answered, all are likelier to be late than to have missed it.
+      boolean isEarly = round.timeouts == 0 && round.marks.size() < tenthOfSeats();
+      return lateMillis >= peers.readingMillis() + (isEarly ? 2 * PATIENCE_MILLIS : 0);
     }
     return lateMillis >= Timing.PROMISE_MILLIS
         || (lateMillis >= MAX_LATENCY_MILLIS
@@ -403,14 +405,23 @@ final class Rounds {
     if (synced.hasCopy()) {
       round.copies.add(peer);
     }
+    if (!synced.hasMark() || !round.marks.add(peer)) {
+      return;
+    }
+    if (round.marks.size() % tenthOfSeats() == 0 && !gossip.isBehind()) {
+      round.dueMillis = Math.max(round.dueMillis, clock.uptimeMillis() + PATIENCE_MILLIS);
+    }
     // One that has waited for a timeout or a detour must not make the next later.
-    if (synced.hasMark()
-        && round.marks.add(peer)
-        && peers.isUp(peer)
+    if (peers.isUp(peer)
         && (round.timeouts == 0 || placement.witnesses().anyMatch(it -> it == peer))) {
       long tookMillis = clock.uptimeMillis() - round.beganMillis;
       latencyMillis += (Math.min(tookMillis, MAX_LATENCY_MILLIS) - latencyMillis) / 8;
     }
+  }
+
+  /** So many marks show that the others are on their way. Liars have only two tenths to spend. */
+  private int tenthOfSeats() {
+    return Math.ceilDiv(placement.order().size(), 10);
   }
 
   private void review(Round round) {
