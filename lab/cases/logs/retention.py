@@ -91,7 +91,7 @@ def main(m):
     def outside_spool():
         """A start can spool old pages anew, for the 12 minutes that any page stays there."""
         return [file for file in on_disk(away, OLD) if "/heard/" not in file]
-    wait(150, lambda: not outside_spool(), 5)
+    wait(150, lambda: away.read(author.id)[0] == 410 and not outside_spool(), 5)
     expect("files of the seat that was away", outside_spool(), [])
     reads("after a return", nodes)
     m.publish(author, ("set", "log_retention_days=forever"))
