@@ -31,6 +31,7 @@ import repmesh.cli.operate.PolicyCommand;
 import repmesh.cli.operate.RecoverCommand;
 import repmesh.cli.operate.ReportCommand;
 import repmesh.cli.operate.ReportersCommand;
+import repmesh.cli.operate.SizingCommand;
 import repmesh.cli.operate.StatusCommand;
 import repmesh.cli.operate.VerifyCommand;
 import repmesh.cli.operate.WhyCommand;
@@ -76,6 +77,7 @@ public final class Main {
           MigrateCommand.class,
           DemoCommand.class,
           ArchiveCommand.class,
+          SizingCommand.class,
           SimulateCommand.class,
           ArenaCommand.class,
           ClusterCommand.class,

@@ -1,0 +1,134 @@
+package repmesh.cli.operate;
+
+import java.time.Duration;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import repmesh.cli.print.Result;
+import repmesh.cli.print.Table;
+import repmesh.core.roster.Roster;
+
+/** {@code repmesh sizing}: what to buy for each node. */
+@Command(
+    name = "sizing",
+    description = "Estimate the cores, memory, disk and traffic of one node, from measurements.",
+    footerHeading = "%nExample:%n",
+    footer = "  repmesh sizing --seats 300 --rate 150 --retain 90d")
+public final class SizingCommand implements Runnable {
+  private static final int MOST_SEATS = 10_000;
+  private static final int YEAR_DAYS = 365;
+
+  /** {@code diskGb} is null if logs are kept for good. */
+  record Estimate(
+      int seats,
+      double rate,
+      double cores,
+      long usualMib,
+      long machineMib,
+      int logsKept,
+      @Nullable Double diskGb,
+      double diskGbPerYear,
+      double diskWriteMbS,
+      double writtenTbPerYear,
+      double mbitIn,
+      boolean extrapolated) {}
+
+  @Spec private CommandSpec command;
+
+  @Option(names = "--seats", required = true, paramLabel = "N", description = "The mesh's size.")
+  private int seats;
+
+  @Option(
+      names = "--rate",
+      defaultValue = "150",
+      paramLabel = "R",
+      description = "Verdicts a second from each seat. Default: ${DEFAULT-VALUE}.")
+  private double rate;
+
+  @Option(
+      names = "--retain",
+      paramLabel = "DAYS",
+      description = "How long logs are kept, as 90 or 90d. Default: for good.")
+  private @Nullable String retain;
+
+  @Mixin private Result result;
+
+  @Override
+  public void run() {
+    require(seats >= Roster.MIN_SEATS && seats <= MOST_SEATS, "--seats is from 3 to 10,000.");
+    require(rate > 0, "--rate is above 0.");
+    require(
+        retain == null || retain.matches("[1-9][0-9]{0,4}d?"),
+        "--retain is a number of days, such as 90 or 90d.");
+    var sizing = new Sizing(seats, rate);
+    require(
+        rate <= sizing.quotaPerSecond(),
+        "--rate is over a seat's quota, which is %d at that size."
+            .formatted(sizing.quotaPerSecond()));
+    double yearSeconds = (double) Duration.ofDays(YEAR_DAYS).toSeconds();
+    var estimate =
+        new Estimate(
+            seats,
+            rate,
+            rounded(sizing.cores()),
+            Math.round(sizing.usualMib()),
+            Math.round(sizing.machineMib()),
+            sizing.logsKept(),
+            retain == null
+                ? null
+                : rounded(sizing.vaultBytes(Integer.parseInt(retain.replace("d", ""))) / 1e9),
+            rounded(sizing.vaultBytes(YEAR_DAYS) / 1e9),
+            rounded(sizing.writtenMbPerSecond()),
+            rounded(sizing.writtenMbPerSecond() * yearSeconds / 1e6),
+            rounded(sizing.mbitIn()),
+            sizing.isExtrapolated());
+    result.print(text(estimate), estimate);
+    result.note(
+        "These are a calm node's costs, mostly among simulated peers. Give a node two to three times the cores and the bandwidth.");
+    if (estimate.extrapolated) {
+      result.warn("nothing so large or so fast has been measured");
+    }
+  }
+
+  private String text(Estimate it) {
+    return new Table()
+        .row("cores", String.format(Locale.ROOT, "%.2f", it.cores))
+        .row(
+            "memory",
+            String.format(
+                Locale.ROOT,
+                "%.1f GiB in use; %.1f GiB with room for a flood",
+                it.usualMib / 1_024.0,
+                it.machineMib / 1_024.0))
+        .row(
+            "disk",
+            it.diskGb == null
+                ? String.format(
+                    Locale.ROOT,
+                    "%,.0f GB in the first year, for %d logs",
+                    it.diskGbPerYear,
+                    it.logsKept)
+                : String.format(Locale.ROOT, "%,.1f GB, for %d logs", it.diskGb, it.logsKept))
+        .row(
+            "writes",
+            String.format(
+                Locale.ROOT, "%.1f MB/s, or %,.0f TB a year", it.diskWriteMbS, it.writtenTbPerYear))
+        .row("traffic", String.format(Locale.ROOT, "%.1f Mbit/s in", it.mbitIn))
+        .toString();
+  }
+
+  private void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new ParameterException(command.commandLine(), otherwise);
+    }
+  }
+
+  private static double rounded(double value) {
+    return Math.round(value * 100) / 100.0;
+  }
+}
