@@ -23,6 +23,9 @@ public final class Timing {
   private static final int MESH_PAGES_PER_SECOND = 250;
   private static final long LEAST_PAGE_MILLIS = 30;
 
+  /** A block waits for most of one gap for its verdicts, and of another for its votes. */
+  public static final long USUAL_PAGE_MILLIS = 400;
+
   /** So a busy reporter needs no heartbeats between its pages. */
   private static final long MOST_PAGE_MILLIS = HEARTBEAT_MILLIS - 100;
 
@@ -40,6 +43,11 @@ public final class Timing {
    * The least gap between a reporter's pages. Every node checks each, so it grows with the mesh.
    */
   public static long pageMillis(int seats) {
+    return Math.min(USUAL_PAGE_MILLIS, allowedPageMillis(seats));
+  }
+
+  /** The gap by which a reporter's allowance is reckoned. Every reader of its pages must agree. */
+  public static long allowedPageMillis(int seats) {
     return Math.clamp(seats * 1_000L / MESH_PAGES_PER_SECOND, LEAST_PAGE_MILLIS, MOST_PAGE_MILLIS);
   }
 

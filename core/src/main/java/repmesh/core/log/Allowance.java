@@ -25,7 +25,7 @@ public record Allowance(
   private static final double MESH_QUOTA_PER_SECOND = 1_000_000;
   private static final double MOST_RATE_PER_SECOND = 10_000;
 
-  /** A seat's rate would buy so many pages in the usual gap between two. */
+  /** A seat's rate would buy so many pages in {@link Timing#allowedPageMillis}. */
   private static final double PAGES_PER_GAP = 8;
 
   /** Five times a sensor's mean rate, however large the mesh. */
@@ -93,7 +93,9 @@ public record Allowance(
 
   /** The gap that an author usually leaves between pages. */
   public long pageGapMillis() {
-    return Math.max(leastGapMillis(), Math.round(pageMillis * PAGES_PER_GAP / divisor));
+    return Math.max(
+        leastGapMillis(),
+        Math.min(Timing.USUAL_PAGE_MILLIS, Math.round(pageMillis * PAGES_PER_GAP / divisor)));
   }
 
   /** It keeps half of the rate for entries. */
@@ -141,7 +143,7 @@ public record Allowance(
         Math.clamp(MESH_RATE_PER_SECOND / seats, 2 * LEAST_QUOTA_PER_SECOND, MOST_RATE_PER_SECOND);
     double quota = Math.max(MESH_QUOTA_PER_SECOND / seats, LEAST_QUOTA_PER_SECOND);
     return new Allowance(
-        divisor * Timing.pageMillis(seats) / PAGES_PER_GAP,
+        divisor * Timing.allowedPageMillis(seats) / PAGES_PER_GAP,
         divisor * 1_000 / rate,
         divisor * 1_000 / quota,
         divisor);
