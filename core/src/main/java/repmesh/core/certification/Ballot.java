@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -151,11 +152,21 @@ final class Ballot {
   /** Whether each of those findings has been counted by seats that cannot all be liars. */
   boolean isCountedByAFifth(BitSet findings, Weights weights) {
     long[] sums = new long[findings.length()];
-    seatedIn(weights.roster())
-        .forEach(seat ->
-            vouchers.supportOf(seat).counted().stream()
+    ObjLongConsumer<SeatSupport> add =
+        (support, weight) ->
+            support.counted().stream()
                 .takeWhile(finding -> finding < sums.length)
-                .forEach(finding -> sums[finding] += weights.of(seat)));
+                .forEach(finding -> sums[finding] += weight);
+    long[] ofUsual = new long[usual.size()];
+    for (int seat : seatedIn(weights.roster()).toArray()) {
+      int known = usual.indexOf(vouchers.supportOf(seat));
+      if (known < 0) {
+        add.accept(vouchers.supportOf(seat), weights.of(seat));
+      } else {
+        ofUsual[known] += weights.of(seat);
+      }
+    }
+    IntStream.range(0, ofUsual.length).forEach(each -> add.accept(usual.get(each), ofUsual[each]));
     return findings.stream().allMatch(finding -> weights.isAFifth(sums[finding]));
   }
 

@@ -78,7 +78,10 @@ final class Ballots {
       open.put(claim.id(), ballot);
       openVersion++;
       for (int seat : awaitingBallots.stream().toArray()) {
-        add(votes.newestOf(seat));
+        SeatVotes.Signed signed = votes.newestOf(seat);
+        if (signed.shared().isFor(claim.id())) {
+          add(signed);
+        }
       }
       if (!certified(ballot).isEmpty()) {
         unsettled.add(claim.id());

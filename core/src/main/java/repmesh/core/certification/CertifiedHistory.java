@@ -108,6 +108,20 @@ final class CertifiedHistory {
     return tips.stream().map(id -> new ClaimRef(id, (BitSet) get(id).certified.clone())).toList();
   }
 
+  /**
+   * The tips, but for those of turns after that time whose parents the newest covers. Each tip
+   * takes a certificate of its own, and a child will soon cover those too.
+   */
+  List<ClaimRef> tipsBut(long youngMillis) {
+    List<ClaimRef> all = tips();
+    return all.stream()
+        .filter(tip ->
+            tip.id().turnMillis() <= youngMillis
+                || tip.equals(all.getLast())
+                || !areCoveredBy(get(tip.id()).claim.parents(), List.of(all.getLast())))
+        .toList();
+  }
+
   /** Of each tip, the findings that only its own certificate proves. */
   List<ClaimRef> uncovered() {
     List<ClaimRef> refs = tips();

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongSupplier;
 import repmesh.core.host.Peers;
 import repmesh.core.wire.MessageType;
 
@@ -14,15 +15,19 @@ final class ClaimServer {
   private final Peers peers;
   private final CertifiedHistory history;
   private final Ballots ballots;
+  private final LongSupplier youngMillis;
 
-  private ClaimServer(Peers peers, CertifiedHistory history, Ballots ballots) {
+  private ClaimServer(
+      Peers peers, CertifiedHistory history, Ballots ballots, LongSupplier youngMillis) {
     this.peers = peers;
     this.history = history;
     this.ballots = ballots;
+    this.youngMillis = youngMillis;
   }
 
-  static void serve(Peers peers, CertifiedHistory history, Ballots ballots) {
-    var server = new ClaimServer(peers, history, ballots);
+  static void serve(
+      Peers peers, CertifiedHistory history, Ballots ballots, LongSupplier youngMillis) {
+    var server = new ClaimServer(peers, history, ballots, youngMillis);
     peers.on(MessageType.ASK_CLAIMS, ClaimMessage.AskClaims::read, server::onAskClaims);
     peers.on(
         MessageType.ASK_CERTIFICATES,
@@ -53,7 +58,7 @@ final class ClaimServer {
   }
 
   private void onAskCertificates(int peer, ClaimMessage.AskCertificates ask) {
-    for (ClaimRef tip : history.tips().reversed()) {
+    for (ClaimRef tip : history.tipsBut(youngMillis.getAsLong()).reversed()) {
       if (!ask.held().contains(tip)
           && peers.mayServe(peer)
           && !sendIfItFits(peer, ballots.certificateOf(tip.id()))) {

@@ -70,7 +70,7 @@ final class HistoryReplica {
     fetcher =
         new ClaimFetcher(
             peers, signatures, membership, clock, machine.random(), history, votes, ballots);
-    ClaimServer.serve(peers, history, ballots);
+    ClaimServer.serve(peers, history, ballots, () -> youngMillis(2 * Timing.HEARTBEAT_MILLIS));
     proof = membership.proof();
     followClosings();
   }
@@ -236,7 +236,7 @@ final class HistoryReplica {
 
   private void saveIfDue() {
     if (clock.uptimeMillis() >= saveDueUptimeMillis) {
-      save(clock.isKnown() ? clock.nowMillis() - unsavedMillis() / 2 : Long.MAX_VALUE);
+      save(youngMillis(MOST_UNSAVED_MILLIS));
     }
   }
 
@@ -246,29 +246,25 @@ final class HistoryReplica {
     return Math.min(seats * seats / 2, MOST_UNSAVED_MILLIS);
   }
 
+  /** A tip of a later turn can wait for the next save, or the next question. */
+  private long youngMillis(long mostAgeMillis) {
+    return clock.isKnown()
+        ? clock.nowMillis() - Math.min(mostAgeMillis, unsavedMillis() / 2)
+        : Long.MAX_VALUE;
+  }
+
   void save() {
     save(Long.MAX_VALUE);
   }
 
-  /**
-   * Each tip takes a certificate of its own. So one of a turn after that time waits for the next
-   * save if the newest covers its parents, and by then a child will cover it too.
-   */
   private void save(long youngMillis) {
-    List<ClaimRef> tips = history.tips();
-    Predicate<ClaimRef> waits =
-        tip ->
-            tip.id().turnMillis() > youngMillis
-                && !tip.equals(tips.getLast())
-                && history.areCoveredBy(
-                    ballots.ofTip(tip.id()).claim().parents(), List.of(tips.getLast()));
-    Saved next = toSave(tips.stream().filter(waits.negate()).toList());
+    Saved next = toSave(history.tipsBut(youngMillis));
     if (next.tips.isEmpty() || next.equals(saved) || !restsOnThisTerm()) {
       return;
     }
     long waitedMillis =
-        tips.stream()
-            .filter(waits)
+        history.tips().stream()
+            .filter(tip -> !next.tips.contains(tip))
             .mapToLong(tip -> clock.nowMillis() - tip.id().turnMillis())
             .max()
             .orElse(0);

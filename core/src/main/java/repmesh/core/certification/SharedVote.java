@@ -14,6 +14,7 @@ final class SharedVote {
   record Casts(List<Cast> casts, List<ClaimId> lacked) {}
 
   private final Vote vote;
+  private final List<ClaimId> claims;
   private Casts casts = new Casts(List.of(), List.of());
   private long castVersion = -1;
   private boolean isHeld;
@@ -21,6 +22,7 @@ final class SharedVote {
 
   SharedVote(Vote vote) {
     this.vote = vote;
+    claims = vote.vouchedFor().stream().map(ClaimRef::id).toList();
   }
 
   Vote with(long watermarkMillis) {
@@ -40,6 +42,10 @@ final class SharedVote {
       casts = lookUp.apply(vote);
     }
     return casts;
+  }
+
+  boolean isFor(ClaimId id) {
+    return claims.contains(id);
   }
 
   /** Whether the history holds all that it names. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.Hash;
@@ -36,7 +37,7 @@ class CertificateCostTest {
 
   /** So many seats save every 1.8 s, and with that delay several claims are tips at any time. */
   @Test
-  void aBusyNodeSavesOneCertificateForAllTipsAndLosesNoMoreInAPowerCut() {
+  void aBusyNodeSavesAndServesOneCertificateForAllTipsAndLosesNoMoreInAPowerCut() {
     var story = new Story(60, 1);
     story.mesh.delay(40);
     story.mesh.nodes().forEach(each -> each.core().pace().set(500));
@@ -55,6 +56,14 @@ class CertificateCostTest {
             .toList();
     Vote vote = node.core().sections().get(Sections.Tag.CERTIFICATION, Vote::read);
     assertThat(Objects.requireNonNull(vote).named()).hasSizeGreaterThan(1);
+
+    var served = new AtomicInteger();
+    story.mesh.filter((from, _, frame) -> {
+      served.addAndGet(from == 0 && MessageType.of(frame) == MessageType.CERTIFICATE ? 1 : 0);
+      return true;
+    });
+    node.core().receive(1, new ClaimMessage.AskCertificates(List.of()).toFrame());
+    assertThat(served).hasValue(1);
 
     story.mesh.cut(seat -> seat == 0);
     node.cutPower();
