@@ -50,9 +50,10 @@ final class ClaimPace {
     return TURN_MILLIS * Math.max(1, Math.max(turns, turnsByLag));
   }
 
-  /** Whether the mesh can afford spare turns. */
-  boolean isPrompt() {
-    return Math.max(heartbeatLagMillis.getAsLong(), tookMillis()) < Timing.HEARTBEAT_MILLIS;
+  /** Slow certificates pile nothing up while no claim awaits one. */
+  boolean affordsSpareTurn(boolean isClaimInFlight) {
+    return Math.max(heartbeatLagMillis.getAsLong(), isClaimInFlight ? tookMillis() : 0)
+        < Timing.HEARTBEAT_MILLIS;
   }
 
   /** The lesser of the last two, since one slow certificate shows nothing. */

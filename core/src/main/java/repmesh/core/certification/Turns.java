@@ -171,7 +171,10 @@ public final class Turns {
 
   /** Only a mesh that is prompt, and has nothing overdue, can afford more claims. */
   private List<Finding> inSpareTurn(int seat, long turnMillis) {
-    return firstIn(turnMillis) == seat && pace.isPrompt() && slots(turnMillis).size() == 1
+    return firstIn(turnMillis) == seat
+            && pace.affordsSpareTurn(
+                filled.stream().anyMatch(slot -> slot.turnMillis > certifiedMillis))
+            && slots(turnMillis).size() == 1
         ? findings.newestBlocks(turnMillis, MOST_SPARE_FINDINGS)
         : List.of();
   }
