@@ -16,6 +16,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [One page of rules for acknowledging, freshness and rosters: what its draft got wrong](one-page-of-rules.md)
 - [Two ways to acknowledge a page](two-ways-to-acknowledge.md)
 - [Receipts through the relay](receipts-through-the-relay.md)
+- [Slow receipts: judging relays, and bounding repeats](slow-receipts.md)
 - [Final heads, proved reads and repair](final-heads.md)
 - [A mark binds a seat only once it is pledged](pledged-marks.md)
 - [Letting the older branch of a split log win: built, and taken out](older-branch.md)

@@ -176,6 +176,16 @@ class RelayedReceiptsTest {
   }
 
   @Test
+  void aStepInLatencyMakesNoAuthorAskEverySeat() {
+    write(mesh, 0, 1);
+    mesh.delay(300);
+
+    write(mesh, 0, 2);
+
+    assertThat(count("pages_resent")).isZero();
+  }
+
+  @Test
   void aRebootedAuthorLearnsItsEndThoughEveryLiarIsItsWitness() {
     write(mesh, 0, 1);
     Set<Integer> liars = witnessesOfSeatZero(mesh.founders().roster().liarsAtMost());
