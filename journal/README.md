@@ -141,6 +141,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [The memory sets the quota](memory-sets-the-quota.md)
 - [Shares of the evidence](shares-of-the-evidence.md)
 - [Evidence in sorted runs](sorted-runs.md)
+- [What the evidence costs, and what a start waits for](evidence-cost.md)
 - [Refusing posts before dropping verdicts](refusing-before-dropping.md)
 - [Trying the cures for blocks and floods](trying-blocks-and-floods.md)
 - [Pauses, and the choice of collector](pauses.md)

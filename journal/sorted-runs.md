@@ -65,6 +65,8 @@ That last run showed the third and fourth wrong guesses below, and that a quarte
 
 ## Left to try
 
+Some of this has [since been done](evidence-cost.md).
+
 - Sum a key's confidences before any page is looked up. That bound would spare about half of the tallies at a start, and many of those for watches.
 - Load the next reviews' keys ahead, as the chains did.
 - Records of 32 bytes, which would save 90 MB.
