@@ -14,7 +14,7 @@ final class BlockPool {
    * A slab fills whole regions of the heap, and its header takes the place of its first block, so
    * blocks begin on cache lines. The headers all compete for one cache set, so slabs are few.
    */
-  private static final int SLAB_BYTES = 16 << 20;
+  private static final int SLAB_BITS = 22;
 
   private static final int ARRAY_HEADER_INTS = 3;
 
@@ -43,12 +43,8 @@ final class BlockPool {
   private int[] touchedPlaces = {};
 
   BlockPool(int blockBytes) {
-    this(blockBytes, SLAB_BYTES);
-  }
-
-  BlockPool(int blockBytes, int slabBytes) {
     blockBits = Integer.numberOfTrailingZeros(blockBytes / Integer.BYTES);
-    indexBits = Integer.numberOfTrailingZeros(slabBytes / blockBytes);
+    indexBits = SLAB_BITS - blockBits;
     indexMask = (1 << indexBits) - 1;
   }
 

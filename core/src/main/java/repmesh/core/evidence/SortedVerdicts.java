@@ -25,15 +25,12 @@ final class SortedVerdicts {
 
   private static final int READ_AT_ONCE = 64;
 
-  /** Runs grow for a whole life, and fresh memory can take a step 2 ms for each MiB. */
-  private static final int RUN_SLAB_BYTES = 2 << 20;
-
   private final PrefixTable table;
   private final BlockPool records;
   private final PageTable pages;
   private final Retention retention;
   private final Tails tails = new Tails();
-  private final BlockPool blocks = new BlockPool(Shard.BLOCK_BYTES, RUN_SLAB_BYTES);
+  private final BlockPool blocks = new BlockPool(Shard.BLOCK_BYTES);
   private final Shard[] shards = new Shard[PrefixTable.SHARDS];
   private int[] summed = {};
 
