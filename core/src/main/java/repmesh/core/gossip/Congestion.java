@@ -18,8 +18,11 @@ final class Congestion {
   /** A post must still get its page before it times out. */
   private static final long MOST_GAP_MILLIS = 4_000;
 
-  /** A longer gap can make the mesh stale, so it lasts only while most seats need it. */
-  private static final long MOST_FRESH_MILLIS = 2_250;
+  /** A watermark is four gaps old, or five after a wasted turn. More than this takes most seats. */
+  private static final long MOST_FRESH_MILLIS = 1_500;
+
+  /** A longer gap mostly makes the mesh stale, so it lasts only while it is needed. */
+  private static final long MOST_HELD_MILLIS = 2_000;
 
   private static final int GAPS_PER_TRANSIT = 3;
   private static final long FADE_MILLIS_PER_TICK = Timing.TICK_MILLIS / 10;
@@ -56,7 +59,7 @@ final class Congestion {
     long neededMillis = isShort ? GAPS_PER_TRANSIT * medianTransitMillis(roster) : 0;
     // The gap hides the shortage that called for it, so it fades slowly.
     heldMillis =
-        Math.min(Math.max(neededMillis, heldMillis - FADE_MILLIS_PER_TICK), MOST_FRESH_MILLIS);
+        Math.min(Math.max(neededMillis, heldMillis - FADE_MILLIS_PER_TICK), MOST_HELD_MILLIS);
     long millis = Math.min(Math.max(neededMillis, heldMillis), MOST_GAP_MILLIS);
     askedMillis = millis > Timing.pageMillis(roster.seatCount()) ? millis : 0;
     gapMillis =

@@ -56,7 +56,7 @@ class CongestionTest {
     List<TestNode> others = mesh.nodes().subList(4, 16);
 
     keepsItsPromises(others);
-    assertThat(others).allMatch(node -> gapAt(node) == 2_250);
+    assertThat(others).allMatch(node -> gapAt(node) == 1_500);
   }
 
   @Test
