@@ -61,7 +61,25 @@ To limit the rise as well made load 3 worse, by 2 s.
 
 **Cost.** After all nodes had stalled for 4 s at load 0.7, a quarter of the answers of the next 20 s were `stale`, where none were before. Blocks took 5.5 s in the first 10 s, against 3.1.
 
+**The longest gap that f + 1 seats can set** began at 2.25 s. With a quarter of 16 seats too slow to vote and the rest in step, a watermark was four gaps old, and five after a wasted turn. At 2 s the mesh was still stale for a second in 80, so it is 1.5 s. The tables above were made with 2.25.
+
+## Real nodes
+
+    ./repmesh bench burst --nodes 22 --warmup 22 --seconds 45     # to 60
+
+All shared four cores of a crowded machine, at 0.15 core a node. Their speed varied by a third from run to run. The rule was switched in one build, and the runs went in turn.
+
+| gap asked for | p50; p99 to block, s | p99 of a post, s | missing, false blocks |
+|---|---|---|---|
+| none, and no reuse of receipts | 22.6; 41.2 and 26.8; 41.5 | 62 and 53 | 2, 20 and 6, 10 |
+| **3 transits** | 5.2; 10.0 and 5.6; 9.5 and 5.5; 8.2 | 9.8, 7.2 and 6.2 | none |
+| 2 transits | 2.5; 4.7 and 8.1; 13.0 | 3.0 and 16 | not recorded |
+| 3 times what the transit exceeds 125 ms | 6.7; 10.5 | 9.4 | not recorded |
+
+Two of the three chosen runs still had blocks over 10 s, 38 and 8, and all had stale spells. The runs cannot rank the last three rows.
+
 ## Wrong guesses
 
 - That the longest gap could be left to f + 1 seats. With f liars, one slow seat could then have made the mesh stale.
+- That a fixed 2.25 s kept the mesh fresh. One passing test had shown only that it did with those turns.
 - That pulls and sweeps were what multiplied. They already back off.
