@@ -55,6 +55,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Freshness rests on a ceiling](ceiling.md)
 - [Votes too full for a watermark](crowded-votes.md)
 - [Quicker and cheaper certificates](quicker-certificates.md)
+- [Few claims in flight, and a shorter gap](claims-in-flight.md)
 - [A backlog of blocks, in steps](steps-within-a-budget.md)
 - [When clears end a local decision](local-decisions.md)
 - [Stopping a watched source at first sight](first-sight.md)
