@@ -67,9 +67,18 @@ These were not measured apart.
 | One is served for them too | `5b1b8438` | 46 at a starved node in the rig |
 | Only the seats that vote for an unknown claim are walked | `5849f714` | 44 among 1,000 real nodes |
 
+## What is left
+
+**The gap of 400 ms needs a core with room.** In [the rig at 3,000](page-keys.md) the p99 was 1.1 s against 1.3 on a quiet host, but 5.2 and 5.7 s against 2.5 and 1.9 on a busy one. The rig's seats do not stretch their gap, as real ones do. No real mesh of that size has run at 400 ms, and 1,000 real nodes with about a core each asked for a gap of 1 s while calm. On such machines set `page_gap_ms` to 650 or more.
+
+**Votes still swell after a heal.** Among those 1,000 nodes, with the pace above, votes took about 55 mcore, and a certificate had 0.4 MB while the mesh was calm. In the minute after a cut of 30% it had 2 MB, so a heartbeat had about 3 kB of sections, and the tips in a question took 1.7 kB.
+That was with under one claim a second, of about 1,000 findings. So it is probably masks with holes, at one bit for each finding after the first hole, and debts come first in a claim. It is not shown: 20 simulated seats with a cut have few debts, and their votes had 235 bytes.
+To try: debts in claims of their own while the mesh is late, which would also save many blocks their second count; and masks as runs.
+In that simulation the endorsements of checkpoints were as large as the votes, at about 400 bytes.
+
 ## What failed, and wrong guesses
 
-- **The look-up of equal votes leaked.** Votes that were kept to be read faster referred to closed ballots, and so to a minute of heartbeats: 45% of a node's live objects. `d8802e68` frees them.
+- **The look-up of equal votes leaked.** Votes that were kept to be read faster referred to closed ballots, and so to a minute of heartbeats: 45% of a node's live objects. `d8802e68` frees them: a node among 1,000 in the rig now held 1,001 heartbeats, where it had 75,590.
 - **Half the heartbeats' age as the pace,** in place of two thirds, made a mesh that cannot check all heartbeats stale. Claims cost signatures too.
 - **No spare turn after a slow certificate** made a congested mesh stale in one seed of 24, after five wasted turns in a row. To let further seats step in sooner did not help. A spare turn is now used if no claim is in flight (`c1e1ab27`).
 - Two cases of `OvertakenNodeTest` seemed to depend on the spare turns. They flipped with the seed without them too.
