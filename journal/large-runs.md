@@ -28,7 +28,43 @@ A tenth of the seats collude and are `--selfish`, and a guest joins for every fi
 | 3 | `c2103707` | 300, 50 | not judged | mean 1.0 | 0.43 | **not judged.** Five of 850 polls of a host found stale nodes, and the nodes that were watched gave no 503 in the timed minute | 36 |
 | 4 | `c2103707` | 1,000, 200 | 46; 67 | 87 | 0.99 | **broken:** 3,678 late blocks, 20 missing, 29 false, 32 late lifts, 36 disagreements, 331,558 entries never acknowledged | 225 |
 | 5 | `6f5b2b7a` | 500, 84 | 1.4; 6.5 | 1.2 | 0.33 | kept | 66 |
+| 6 | `c39f9a7f` | 1,000, 167; `outages-and-restart --seconds 360` | 12; 28 | 27 | 0.54 calm, 0.94 at worst | **broken:** 15,289 late blocks, 37 false, 98 late lifts, 4,911 out of date when fresh, 134,112 entries never acknowledged, 3 nodes never `fresh` again | 293 |
 
 Counted from the 200, no breach of runs 2 and 4 was at a node that said `fresh`. [Where run 4's time went](where-the-time-goes.md).
 
 Run 3's parts were lost: they were fetched together with every host's files, and exceeded the judge's share of that fetch. The judge's host is now fetched first, and alone. Run 4 was started on run 3's metrics, without its verdict.
+
+From run 5 on, nodes start with [a busy node's profiles](cost-of-a-page.md), which is not the default and saves a fifth of the CPU in the first minutes.
+
+## What changed between runs 4 and 5
+
+Every cause was work that grows with the square of the mesh, and that the rig's simulated seats never cause. No real run shows one cure alone.
+
+| cause | cure | shown by itself |
+|---|---|---|
+| A new guest made every node dial every seat | The question takes the relays, `440ed8f9` | `RelayedReceiptsTest`, by links |
+| Upkeep polled all seats once a second, and a new guest or a stale spell made every node do so | 200 questions a second at any size, `332ee795` | Not measured |
+| Open claims piled up | Claims are paced by their certificates, `5849f714` | In simulation |
+| Slow receipts were asked for again, page by page, and stretched the gap | `ca31f338` | In simulation |
+| Fast seats went on signing while slow ones drowned | [One gap for a congested mesh](congestion.md) | In simulation |
+
+## Run 6: a thousand nodes with outages
+
+The mesh no longer collapses, and it writes again after the heal. But it does not pass.
+
+| | aim | the earlier design, four nodes to a machine | run 6, six to a machine |
+|---|---|---|---|
+| p99 before the first fault | 1 s | 7.3 s, in six minutes without a burst | 6.7 to 9.3 s, in 30 s of the burst |
+| p99 around the loss of power; the cut | 2 s | 6.1; 9.7 s | 6.9; 24 s |
+| All fresh after the power came back | 20 s | 46 s | 52 s |
+| after the heal | 20 s | 40 s | 77 s |
+| after a wipe | 20 s | 29 to 54 s, or not in time | 158 s, which spans the restart |
+| after the restart of all | 20 s | not within 170 s | none in the 87 s of load that were left; then on and off; three not within 2 minutes |
+| A calm node: cores, Mbit/s in | 0.35 | 0.81, 31 | 0.54, 18 |
+
+- **CPU was short after each fault.** The core's thread waited for a processor a fifth of the time. The congested gap then rose to over 2 s, the watermark trailed by four or five gaps, and all nodes went `stale` and back.
+- **In the cut** every post needs the second path, and nodes read each other's lists for late outcomes at 450 kB/s.
+- **A relayed item grew to 6 kB** at times.
+- **One machine,** whose host withheld 53% of its CPU, was last for 36% of the blocks.
+
+Counted from the 200, no list was out of date when fresh, and the judge named four late blocks at a `fresh` node. In the three that it printed, the node was `stale` when its driver last asked, 2 to 3 s before the time named, and after the load. The driver went on reading events, and the judge took a node that was no longer asked for fresh. The driver now asks to the end. The fourth was not printed.

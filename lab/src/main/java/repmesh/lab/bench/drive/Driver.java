@@ -164,11 +164,12 @@ final class Driver implements AutoCloseable {
       await(sharing);
       long endMillis = clock.millis();
       TimeSpent time = timeSpent(milestones, shares, meter, posted);
-      var course = new Course(freshness.notFresh(), meter.costs(), meter.links(), time);
       progress.accept("checking the lists of blocks and the logs");
       compareLists();
       int audited =
           audit(load, isAmongOthers || drivesAll() ? List.copyOf(seats.keySet()) : List.of());
+      // The streams are still read, and a node that is no longer asked would pass for fresh.
+      var course = new Course(freshness.notFresh(), meter.costs(), meter.links(), time);
       // So that a late block can be traced to its node, and to what that node called itself.
       List<Outage> unwell = Stream.concat(outages.stream(), course.notFresh().stream()).toList();
       return new Recording(
