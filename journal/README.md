@@ -216,7 +216,7 @@ Their code is gone. [The second core's manual](second-core/README.md) is kept, w
 
 ## Bugs
 
-[The bugs of the first two cores](bugs/README.md) have a page each, with the reviews of the fixes. Those that are open today are in [the README](../README.md#known-issues).
+[The bugs of the first two cores](bugs/README.md) have a page each, with the reviews of the fixes. Those that are open today are in [the known issues](../docs/known-issues.md).
 
 Those of the third core:
 
