@@ -153,7 +153,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [The checker](checker.md)
 - [Making the judges as strict as the promises](stricter-judges.md)
 - [Three judges that were wrong, and two attacks that the simulator lacked](three-wrong-judges.md)
-- [Reading the changed tests and limits](reading-the-changed-tests.md), and [again after receipts were relayed](reading-the-changed-tests-again.md)
+- [Reading the changed tests and limits](reading-the-changed-tests.md), [again after receipts were relayed](reading-the-changed-tests-again.md), and [a third time](reading-the-tests-a-third-time.md)
 - [Attacking the rules of the checkpoint on paper](attacking-the-rules.md), and [the handover and the upgrade on real processes](attacking-the-handover.md)
 - [Trying to break acknowledgements, the ceiling and retries](trying-the-three-cures.md)
 - [A long record on default settings](long-record.md)
