@@ -2,7 +2,7 @@
 
 These are of the first two cores, and "open" in a title means at that time. [What became of them](../old-bugs-on-the-third-core.md) is listed apart.
 
-One file for each: how it showed, its cause, the fix, its test and its cost. Those that are open today are in the [the known issues](../../docs/known-issues.md).
+One file for each: how it showed, its cause, the fix, its test and its cost. Those that are open today are in [the known issues](../../docs/known-issues.md).
 [What the fixes cost](../cost-of-the-fixes.md) is summed up apart.
 Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs.md), [notices and the lane](../review-steering.md), [held-back verdicts](../review-held-back.md), [the time and the edges](../review-time-and-edges.md), [the fixes that those led to](../review-second-fixes.md), [older fixes](../review-older-fixes.md), [the recount](../review-recount.md), [the fixes after those](../review-third-fixes.md), [the latest of the logs](../review-third-log-fixes.md), [the last changed tests](../review-last-tests.md).
 
