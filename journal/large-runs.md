@@ -11,6 +11,7 @@
 4. **1,000 nodes on 200 machines,** the most that 2,048 cores hold with some room at today's cost. Where does the time go, and what does a node cost among that many real peers?
 5. **500 nodes on 84 machines.** The causes of run 4's collapse grow with the square of the mesh, and 300 did not show them. Are they cured, at a third of the price of 1,000?
 6. **1,000 nodes on 167 machines, with every outage.** Run 5 passed. Is the collapse cured at 1,000, and with it what failed [there before](full-size.md#a-thousand-nodes): writes after a heal, wiped nodes, a restart of all?
+7. **Run 4 again,** on today's defaults, with pages 400 ms apart. Do 1,000 nodes keep their promises in the burst, and where does the time go now? 3,000 would have 0.5 core each where they need 0.9, and run 6 failed, so they are not started.
 
 ## Method
 
