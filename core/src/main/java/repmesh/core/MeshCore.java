@@ -1,5 +1,6 @@
 package repmesh.core;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -32,6 +33,7 @@ import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.log.Heartbeat;
+import repmesh.core.log.LogRetention;
 import repmesh.core.log.PackedEntries;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
@@ -140,6 +142,7 @@ public final class MeshCore {
   private final Rules rules;
   private final Every expiryReviews = new Every(Timing.PROMISE_MILLIS);
   private BiConsumer<Page, List<Entry>> pageListener = (_, _) -> {};
+  private boolean wasFreshAtExpiryReview;
   private long tickDueMillis;
   private long signedUptimeMillis = Integer.MIN_VALUE;
   private long confidenceHeard;
@@ -385,6 +388,17 @@ public final class MeshCore {
   /** Entries from before this time are no longer kept. 0 if none has expired. */
   public long expiredBeforeMillis() {
     return storedLogs.expiredBeforeMillis();
+  }
+
+  /** Throws {@code RefusedException} if entries of that time may have expired at other nodes. */
+  public void requireKeptSince(long millis) {
+    RefusedException.unless(
+        millis >= expiredBeforeMillis(),
+        "verdicts from before %s have expired, so no outcome may begin earlier"
+            .formatted(Instant.ofEpochMilli(expiredBeforeMillis())));
+    RefusedException.unless(
+        wasFreshAtExpiryReview || LogRetention.millis(roster().roster()) == LogRetention.FOR_GOOD,
+        "this node does not know yet which verdicts have expired; try again once it has been fresh for 10 s");
   }
 
   /** The page up to which this node knows that a log can no longer change. */
@@ -688,17 +702,18 @@ public final class MeshCore {
   }
 
   /**
-   * Only a fresh node knows the roster, the blocks and the outcomes. No clock of its own counts.
+   * Only a fresh node knows the roster, the blocks and the outcomes. Clocks can only hold it back.
    */
   private void reviewExpiry() {
     Doubt doubt = clock.widestDoubt();
-    long heldFromMillis = certification.heldFromMillis() - rules.lifeMillis();
-    storedLogs.reviewExpiry(
+    long certifiedMillis =
         certification.newestTurnMillis()
-            - Math.max(doubt.gainedMillis(), doubt.firstGainedMillis()),
-        condition() == Condition.FRESH
-            ? Math.min(heldFromMillis, lateOutcomes.judgedFromMillis())
-            : 0);
+            - Math.max(doubt.gainedMillis(), doubt.firstGainedMillis());
+    long heldFromMillis = certification.heldFromMillis() - rules.lifeMillis();
+    wasFreshAtExpiryReview = condition() == Condition.FRESH;
+    storedLogs.reviewExpiry(
+        Math.min(certifiedMillis, clock.byClocksMillis()),
+        wasFreshAtExpiryReview ? Math.min(heldFromMillis, lateOutcomes.judgedFromMillis()) : 0);
   }
 
   /** Comes after any page that is due, since each heartbeat costs every node a signature. */

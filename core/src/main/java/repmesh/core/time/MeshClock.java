@@ -49,6 +49,9 @@ public final class MeshClock {
 
   private long wallOffset;
 
+  /** What most clocks of the sample had reached at the last slew. */
+  private OptionalLong medianOffset = OptionalLong.empty();
+
   /** The least that the disk and the certificates allow. */
   private long provedOffset;
 
@@ -165,6 +168,14 @@ public final class MeshClock {
   /** How far the machine's clock is from the mesh's. */
   public long errorMillis() {
     return clock.wallMillis() - nowMillis();
+  }
+
+  /** What this machine's clock and most others have reached, or NEVER if that is unknown. */
+  public long byClocksMillis() {
+    long uptimeMillis = watchTheClock();
+    return medianOffset.isEmpty()
+        ? Timing.NEVER
+        : uptimeMillis + Math.min(wallOffset, medianOffset.getAsLong());
   }
 
   /** Takes the weights of the seats by their newest keys, whenever those change. */
@@ -323,6 +334,7 @@ public final class MeshClock {
     if (slew.isDue(uptimeMillis) && sample.areMost()) {
       long median =
           sample.reachedBy(sample.count() / 2 + 1, reading -> reading.wallOffset(wallOffset));
+      medianOffset = OptionalLong.of(median);
       moveTo(offset + Long.signum(median - offset));
       warnOfClock();
     }

@@ -1,6 +1,5 @@
 package repmesh.node.seam;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -323,13 +322,10 @@ public final class Core {
   public void changePolicy(
       List<SignedChange> changes, boolean mayRevive, Consumer<Policy.Copies> done) {
     // Liars could keep the pages that suit them, and nobody would have the rest.
-    RefusedException.unless(
-        changes.stream()
-            .map(SignedChange::change)
-            .filter(it -> it.kind().equals(PolicyChange.OUTCOME) && !it.isRenewal())
-            .allMatch(it -> it.outcome().fromMillis() >= expiredBeforeMillis()),
-        "verdicts from before %s have expired, so no outcome may begin earlier"
-            .formatted(Instant.ofEpochMilli(expiredBeforeMillis())));
+    changes.stream()
+        .map(SignedChange::change)
+        .filter(it -> it.kind().equals(PolicyChange.OUTCOME) && !it.isRenewal())
+        .forEach(it -> core.requireKeptSince(it.outcome().fromMillis()));
     if (mayRevive) {
       core.policy().submitOrRevive(changes, done);
     } else {

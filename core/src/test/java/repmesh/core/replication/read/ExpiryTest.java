@@ -1,6 +1,7 @@
 package repmesh.core.replication.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static repmesh.core.replication.read.Reads.entries;
 import static repmesh.core.replication.read.Reads.read;
 import static repmesh.core.replication.read.Reads.readAt;
@@ -12,16 +13,20 @@ import static repmesh.core.replication.read.Reads.write;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.decision.state.State;
 import repmesh.core.log.LogRetention;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.replication.Outcome;
+import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
 import repmesh.core.roster.SignedRoster;
@@ -186,6 +191,43 @@ class ExpiryTest {
     mesh.run(5 * MINUTE);
 
     assertHold(1, 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "2, true", "7, true"})
+  void aTimeThatFastClocksGaveTheMeshDeletesNothingWhileMostDenyIt(int fast, boolean areMended) {
+    keepFor("30");
+    ToLongFunction<TestNode> error = node -> node.number() < fast ? 900 * DAY : -60 * MINUTE;
+    mesh.nodes().forEach(TestNode::kill);
+    mesh.nodes().forEach(node -> node.stepClock(error.applyAsLong(node)));
+    mesh.nodes().forEach(TestNode::start);
+    mesh.run(2 * MINUTE);
+    mesh.nodes().forEach(node -> node.stepClock(areMended ? -error.applyAsLong(node) : 0));
+    mesh.run(25 * MINUTE);
+
+    assertThat(mesh.node(6).core().status().clockErrorMillis()).isLessThan(-899 * DAY);
+    assertThat(mesh.nodes()).allMatch(Attacks::isFresh);
+    assertHold(1, 10);
+    wipe(holders.getFirst());
+    assertRepaired();
+    assertHold(1, 10);
+  }
+
+  @Test
+  void aSeatThatWasAwayTakesNoOutcomeForATimeThatExpiredMeanwhile() {
+    long oldMillis = mesh.nowMillis();
+    keepFor(BRIEF);
+    TestNode away = holders.getLast();
+    away.kill();
+    mesh.run(EXPIRY_MILLIS);
+
+    away.start();
+    for (int tick = 0; tick < 300; tick++) {
+      mesh.run(100);
+      assertThatThrownBy(() -> away.core().requireKeptSince(oldMillis))
+          .isInstanceOf(RefusedException.class);
+    }
+    away.core().requireKeptSince(mesh.nowMillis() - MINUTE);
   }
 
   @Test
