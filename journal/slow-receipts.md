@@ -35,6 +35,20 @@ All seats run the real core in the lab's simulated world, with the timers of 3,0
 
 With twice the work that the CPUs can do, [congestion control](congestion.md) sets the times, and these steps change little: 6.5 s to block at p99 before, and 6.1 after.
 
+## A congested mesh with 30% away
+
+Among 1,000 real nodes in such a cut, at a gap of 1.6 to 2 s, the larger side refused half its posts. It stored each entry twice, and a node sent 45 `ASK_RECEIPT` a second. A round ended with no receipt to spare, so one link that closed made its retry ask every seat again. An `ASK_FINAL` also lapsed before it was repeated, and checkpoints were 3.5 s apart.
+
+| 80 simulated seats, a tenth selfish, links that come and go, a gap of 1.1 s; 12 to 24 s after 30% died | `ASK_RECEIPT` | 503s a second, of 2.8 posts | p50 to acknowledge, s |
+|---|--:|--:|--:|
+| before | 18.5 | 3.0 | 6.2 |
+| A stored page goes on taking receipts, and `ASK_FINAL` stands until its repeat | 9.3 | 2.4 | 5.0 |
+| Checkpoints that an author waits for are one stretch apart | 8.7 | 2.2 | 4.8 |
+
+The 503s remain. The second path waits for a page and then for a heartbeat, so at such a gap it takes about as long as a post may. With 70% more work for each message nothing was acknowledged in 30 s and the mesh turned stale, before and after. The cause was not traced. Nodes that are behind judge no relay, and 70% of the seats leave little room for lying ones.
+
+The 30 failed dials a second are gossip's, two to each cell out of reach. They were left: the cut-off side made 42 at 0.13 core in all.
+
 ## What failed
 
 - **The guess that selfish relays alone would show the collapse.** They cost a tenth of a second. It took slow seats or a step in latency as well.
@@ -47,4 +61,4 @@ With twice the work that the CPUs can do, [congestion control](congestion.md) se
 - A first timeout comes 800 ms later if under a tenth of the seats have answered, as when a cut has just begun.
 - A post's time is mostly waits: up to a page gap, 110 ms for the bundle, and 200 for a seat's next sync. One slow seat makes its relay hold the cell's receipts for the whole 230 ms.
 - A liar that passes on just over half of its cell's receipts keeps its role until pages time out.
-- Nothing here was run with over 500 real nodes or 400 simulated ones. At 400, with liars and slow seats, the p99 was 1.34 s. The simulated dials take time, but none fails.
+- No simulation had over 400 seats, and the last two steps have not run on real nodes. At 400, with liars and slow seats, the p99 was 1.34 s. The simulated dials take time, but none fails.

@@ -54,7 +54,8 @@ final class FinalReceipts {
 
   private void onAsk(int log, AskFinal ask) {
     Question question = questions.computeIfAbsent(log, _ -> new Question());
-    question.untilMillis = machine.clock().uptimeMillis() + AskFinal.STANDS_MILLIS;
+    question.untilMillis =
+        machine.clock().uptimeMillis() + AskFinal.STANDS_MILLIS + gossip.congestedWaitMillis();
     finality.hurry(log, question.untilMillis);
     // The last receipt may have been lost.
     question.answeredThrough = Math.min(question.answeredThrough, ask.page().number() - 1);

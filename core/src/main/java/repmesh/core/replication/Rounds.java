@@ -389,11 +389,18 @@ final class Rounds {
         take(round, peer, Receipt.Synced.MARK);
       }
     }
+    // A round ends with no receipt to spare, so one that lapsed would make a retry ask all again.
+    Round stored = ended.get(receipt.page().number());
+    if (stored != null && stored.page().equals(receipt.page())) {
+      if (hasMark) {
+        stored.marks.add(peer);
+      }
+      if (receipt.synced().hasCopy()) {
+        stored.copies.add(peer);
+      }
+    }
     if (watched != null && hasMark && receipt.page().number() >= watched.page().number()) {
       watched.marks.add(peer);
-    }
-    if (watched != null && receipt.synced().hasCopy() && receipt.page().equals(watched.page())) {
-      watched.copies.add(peer);
     }
   }
 

@@ -7,7 +7,9 @@ import static repmesh.core.replication.Writes.verdict;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Entry;
@@ -80,6 +82,24 @@ class CongestionTest {
     mesh.nodes().subList(1, 16).forEach(TestNode::kill);
     mesh.run(100);
     assertThat(Writes.post(mesh, 0, "key-1", verdict(1))).isInstanceOf(Outcome.NotDurable.class);
+  }
+
+  @Test
+  void norIfOneHasGoneAndLaterReceiptsMakeUpForIt() {
+    mesh.filter((_, to, _) -> to != 0);
+    assertThat(Writes.post(mesh, 0, "key-1", verdict(1))).isInstanceOf(Outcome.NotDurable.class);
+    mesh.filter((from, _, frame) -> from < 10 || MessageType.of(frame) != MessageType.RECEIPT);
+    mesh.await(10_000, () -> mesh.node(0).core().status().counts().containsKey("pages_sealed"));
+    mesh.filter((_, _, _) -> true);
+    var page = Objects.requireNonNull(Writes.synced(mesh.node(0), 0, 1)).page().head();
+    IntStream.range(10, 16).forEach(seat -> mesh.inject(0, seat, new AskReceipt(page, true)));
+    mesh.run(1_000);
+    mesh.node(1).kill();
+    mesh.run(100);
+
+    AtomicInteger questions = count(MessageType.STORE, MessageType.ASK_RECEIPT);
+    assertThat(Writes.post(mesh, 0, "key-1", verdict(1))).isEqualTo(numbers(1, 1));
+    assertThat(questions).hasValue(0);
   }
 
   private void keepsItsPromises(List<TestNode> nodes) {

@@ -224,7 +224,9 @@ public final class Checkpoints {
 
   private List<Checkpoint.Row> rowsToMake(long turn) {
     // In a late mesh the next makers have not seen the last checkpoint, nor what came of it.
-    if (turn % (1 + gossip.congestedWaitMillis() / TURN_MILLIS) != 0
+    // A waiting author gets one for each heartbeat that can endorse it.
+    long apartMillis = gossip.congestedWaitMillis() / (hurried.isEmpty() ? 1 : 3);
+    if (turn % (1 + apartMillis / TURN_MILLIS) != 0
         || follows(turn, GAP_MILLIS, tally -> tally.checkpoint() != null)) {
       return List.of();
     }
