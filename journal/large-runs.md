@@ -31,7 +31,7 @@ A tenth of the seats collude and are `--selfish`, and a guest joins for every fi
 | 5 | `6f5b2b7a` | 500, 84 | 1.4; 6.5 | 1.2 | 0.33 | kept | 66 |
 | 6 | `c39f9a7f` | 1,000, 167; `outages-and-restart --seconds 360` | 12; 28 | 27 | 0.54 calm, 0.94 at worst | **broken:** 15,289 late blocks, 37 false, 98 late lifts, 4,911 out of date when fresh, 134,112 entries never acknowledged, 3 nodes never `fresh` again | 293 |
 
-Counted from the 200, no breach of runs 2 and 4 was at a node that said `fresh`. [Where run 4's time went](where-the-time-goes.md).
+Counted from the 200, no breach of runs 2 and 4 was at a node that said `fresh`. That count is a lower bound: a node that takes over 3 s to give its status counts as not fresh. [Where run 4's time went](where-the-time-goes.md).
 
 Run 3's parts were lost: they were fetched together with every host's files, and exceeded the judge's share of that fetch. The judge's host is now fetched first, and alone. Run 4 was started on run 3's metrics, without its verdict.
 

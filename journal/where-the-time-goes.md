@@ -15,7 +15,7 @@ The main job at the largest size that could be run, before choosing what to spee
 
 ## Before: `c2103707`
 
-`burst --nodes 1000 --warmup 100 --seconds 60 --selfish`, on 200 machines. **The typical block took 46 s and the p99 67 s, which is 450 times the limit. The mesh had collapsed,** and broke its promises of time. No node was wrong while it said `fresh`.
+`burst --nodes 1000 --warmup 100 --seconds 60 --selfish`, on 200 machines. **The typical block took 46 s and the p99 67 s, which is 450 times the limit. The mesh had collapsed,** and broke its promises of time. No node was seen wrong while it said `fresh`.
 
 | ms from when the deciding verdict was due | typical of 234 blocks: half of the nodes | 90% | the last | slowest 1% (3): half | 90% | the last |
 |---|--:|--:|--:|--:|--:|--:|

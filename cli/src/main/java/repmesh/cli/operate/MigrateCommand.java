@@ -80,6 +80,8 @@ public final class MigrateCommand {
               description =
                   "A reporter whose key has forked. Its log is taken only as far as all files agree.")
           @Nullable Set<Integer> split,
+      // It lets an upgrade go on after disks are lost for good. It is off because the heads may
+      // then lack an acknowledged page: journal/converting-once.md.
       @Option(
               names = "--without-absent",
               description =

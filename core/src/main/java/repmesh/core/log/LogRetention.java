@@ -3,7 +3,11 @@ package repmesh.core.log;
 import java.util.List;
 import repmesh.core.roster.Roster;
 
-/** How long a roster has logs kept. */
+/**
+ * How long a roster has logs kept. A retention bounds the disk, which among 3,000 seats grows by 39
+ * TB a year. It is off unless the roster states one, since what it deletes is gone for good. Set it
+ * where the law or the disk demands that: journal/retention.md.
+ */
 public final class LogRetention {
   public static final String SETTING = "log_retention_days";
   public static final long FOR_GOOD = Long.MAX_VALUE;

@@ -17,7 +17,10 @@ public final class PagePace {
     this.congestedMillis = congestedMillis;
   }
 
-  /** The operator's gap between pages, or 0 for the usual one. */
+  /**
+   * The operator's gap between pages, or 0 for the usual one. A longer one saves CPU and makes
+   * blocks later, so set it only where nodes lack a whole core: journal/page-keys.md.
+   */
   public void set(long gapMillis) {
     setMillis = gapMillis;
   }
