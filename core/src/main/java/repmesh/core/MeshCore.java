@@ -694,7 +694,8 @@ public final class MeshCore {
     handover.tick();
     storedLogs.tick(handover.laggingLogs());
     pageIndex.tick();
-    lateOutcomes.tick(condition() == Condition.FRESH, gossip.isBehind());
+    lateOutcomes.tick(
+        condition() == Condition.FRESH, gossip.isBehind(), gossip.congestedGapMillis() > 0);
     inquiries.tick(condition() == Condition.FRESH);
     if (expiryReviews.isDue(clock.uptimeMillis())) {
       reviewExpiry();

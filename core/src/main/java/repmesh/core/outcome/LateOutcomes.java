@@ -44,12 +44,17 @@ import repmesh.core.wire.MessageType;
 /**
  * Follows the outcomes in force, searches this disk for them, and reads every seat's finds. So a
  * verdict is scored everywhere if one honest seat has its page. It works only while the node is
- * fresh, and only once a second while it is behind.
+ * fresh, and only once a second while it is behind or the mesh is congested.
  */
 public final class LateOutcomes {
   private static final int ASKS_PER_TICK = 16;
   private static final int NEW_LINKS_PER_TICK = 4;
   private static final int PAGES_PER_TICK = 256;
+
+  /** All nodes read at the same time, and each page that one pulls costs another as much. */
+  private static final int CONGESTED_ASKS_PER_TICK = 4;
+
+  private static final int CONGESTED_PAGES_PER_TICK = 16;
   private static final int SEATS_COUNTED_PER_MILLI = 3;
 
   /**
@@ -146,7 +151,7 @@ public final class LateOutcomes {
     search.examine(page);
   }
 
-  public void tick(boolean isFresh, boolean isBehind) {
+  public void tick(boolean isFresh, boolean isBehind, boolean isCongested) {
     long nowMillis = clock.nowMillis();
     savedVotes.tick();
     freshSinceMillis = isFresh ? Math.min(freshSinceMillis, nowMillis) : Long.MAX_VALUE;
@@ -155,7 +160,7 @@ public final class LateOutcomes {
       return;
     }
     follow(nowMillis);
-    if (isBehind && !whileBehind.isDue(nowMillis)) {
+    if ((isBehind || isCongested) && !whileBehind.isDue(nowMillis)) {
       return;
     }
     wasRepaired = wasRepaired || (hasOutcomes && logs.repairStatus().repaired());
@@ -166,7 +171,7 @@ public final class LateOutcomes {
       scores.foundUntil(nowMillis, true);
       return;
     }
-    ask();
+    ask(isCongested);
     proofs.tick();
     if (nowMillis - countedMillis >= membership.inForce().seatCount() / SEATS_COUNTED_PER_MILLI) {
       countedMillis = nowMillis;
@@ -225,8 +230,8 @@ public final class LateOutcomes {
    * Those that have waited longest go first, so liars only take their turns. A seat that has been
    * found wrong is dialled before the others, since it holds its right verdicts too.
    */
-  private void ask() {
-    owedPages = Math.max(0, owedPages - PAGES_PER_TICK);
+  private void ask(boolean isCongested) {
+    owedPages = Math.max(0, owedPages - (isCongested ? CONGESTED_PAGES_PER_TICK : PAGES_PER_TICK));
     if (owedPages > 0 || proofs.isFull()) {
       return;
     }
@@ -239,8 +244,8 @@ public final class LateOutcomes {
                 .toList());
     Collections.shuffle(due, random);
     due.sort(Comparator.comparingLong(ListReader::turnMillis));
-    int asks = ASKS_PER_TICK;
-    int dials = NEW_LINKS_PER_TICK;
+    int asks = isCongested ? CONGESTED_ASKS_PER_TICK : ASKS_PER_TICK;
+    int dials = isCongested ? 1 : NEW_LINKS_PER_TICK;
     for (ListReader reader : due) {
       // Its relay may have dropped the last question.
       if (reader.wasAskedInVain()) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,28 @@ class LateOutcomesTest {
     restartAll(LateOutcome.DAY_MILLIS);
     awaitDebt(0, 54);
     assertThat(credibility(mesh.node(3), 0)).isLessThan(0.1);
+  }
+
+  @Test
+  void aCongestedMeshReadsFindsSlowlyButToTheirEnd() {
+    post(0, Kind.ATTACK, 0, 60);
+    mesh.nodes().subList(4, 6).forEach(node -> node.takeForEachFrame(200));
+    TestNode reader = mesh.node(3);
+    mesh.await(MINUTE, () -> reader.core().status().sync().congestedGapMillis() > 0);
+    var asks = new AtomicInteger();
+    mesh.filter((from, _, frame) -> {
+      asks.addAndGet(from == 3 && MessageType.of(frame) == MessageType.ASK_FINDS ? 1 : 0);
+      return true;
+    });
+    publish(false, 0, 60);
+
+    for (int second = 0; second < 60; second++) {
+      asks.set(0);
+      mesh.run(875);
+      assertThat(asks.get()).isLessThanOrEqualTo(4);
+    }
+    assertThat(reader.core().status().sync().congestedGapMillis()).isPositive();
+    mesh.await(MINUTE, () -> owes(reader, 0, 60));
   }
 
   @Test

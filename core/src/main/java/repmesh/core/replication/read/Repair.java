@@ -42,6 +42,13 @@ import repmesh.core.roster.Roster;
 final class Repair {
   private static final String FILE = "proved";
   private static final int MAX_RUNNING = 8;
+
+  /** While the node is stale in a congested mesh. The refill then brings many of the same pages. */
+  private static final int MAX_RUNNING_IF_STRAINED = 2;
+
+  /** So many pages cost about as much as their proof, so a shorter gap is asked for with more. */
+  private static final int LEAST_SPAN_PAGES = 4;
+
   private static final long SAVE_MILLIS = 10_000;
 
   /** A whole stretch stays so while its newest pages take no longer than this to come. */
@@ -109,6 +116,7 @@ final class Repair {
   private final Every saves = new Every(SAVE_MILLIS);
   private byte[] saved;
   private int running;
+  private boolean isStrained;
 
   Repair(
       int self,
@@ -156,7 +164,8 @@ final class Repair {
   }
 
   /** From now on this node is to hold these, of which no two begin alike. */
-  void keep(List<KeptPages.Stretch> stretches) {
+  void keep(List<KeptPages.Stretch> stretches, boolean isStrained) {
+    this.isStrained = isStrained;
     var starts = new TreeSet<>(ORDER);
     for (KeptPages.Stretch stretch : stretches) {
       var start = new Start(stretch.log(), stretch.first());
@@ -244,7 +253,8 @@ final class Repair {
             .limit(searches.hasSpareTime() ? duties.size() : MAX_RUNNING)
             .toList();
     for (Duty duty : due) {
-      if (running < MAX_RUNNING && disk.failure() == null) {
+      int most = isStrained && duty.log != self ? MAX_RUNNING_IF_STRAINED : MAX_RUNNING;
+      if (running < most && disk.failure() == null) {
         duty.beginPass();
       }
     }
@@ -467,7 +477,7 @@ final class Repair {
             new PageSearches.Query(
                 log,
                 anchor,
-                Span.pages(first, last),
+                Span.pages(first, Math.min(last, endOfSpanFrom(first))),
                 PageSearches.Reach.ALL,
                 it -> it.stream().allMatch(this::isFit)),
             found -> take(first, found));
@@ -484,6 +494,12 @@ final class Repair {
       } else {
         end();
       }
+    }
+
+    /** What follows a gap is here already, and the disk proves it without asking anyone. */
+    private long endOfSpanFrom(long first) {
+      long held = pages.shelf().ceiling(log, first);
+      return held > first ? Math.max(held - 1, first + LEAST_SPAN_PAGES - 1) : Long.MAX_VALUE;
     }
 
     private void end() {

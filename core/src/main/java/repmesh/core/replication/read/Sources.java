@@ -47,6 +47,14 @@ final class Sources {
     return gossip.isBehind() || gossip.isTakingHistory();
   }
 
+  /**
+   * A node that has yet to learn the time hears of no congestion, and may be one of many that
+   * start.
+   */
+  boolean mayBeCongested() {
+    return gossip.congestedGapMillis() > 0 || !clock.isKnown();
+  }
+
   /** Whether answers would be read too late for a poll. */
   boolean isFarBehind() {
     return gossip.isFarBehind();

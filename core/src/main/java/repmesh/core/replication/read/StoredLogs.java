@@ -438,7 +438,7 @@ public final class StoredLogs {
     replication.kept().stream().filter(it -> !wholeLogs.contains(it.log())).forEach(stretches::add);
     heldLogs.clear();
     stretches.forEach(stretch -> heldLogs.add(stretch.log()));
-    repair.keep(stretches);
+    repair.keep(stretches, sources.mayBeCongested() && !isFresh.getAsBoolean());
     formerRequests.review(isFresh.getAsBoolean());
     // A log that is only being checked, or whose newest pages are on their way, is held.
     isFetching =

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -155,6 +156,25 @@ class RepairTest {
     assertThat(isRepaired(mesh.node(1))).isFalse();
     mesh.await(3_000, () -> isRepaired(mesh.node(1)));
     assertThat(synced(mesh.node(1), 0)).isEqualTo(verdicts(1, 9));
+  }
+
+  @Test
+  void thePagesAfterAGapAreNotFetchedAgain() {
+    TestMesh mesh = TestMesh.ready(5, 5);
+    write(mesh, 0, 1, 200);
+    mesh.run(FINAL_MILLIS);
+    var bytes = new AtomicLong();
+    mesh.filter((_, to, frame) -> {
+      bytes.addAndGet(to == 1 && MessageType.of(frame) == MessageType.PROOF ? frame.length : 0);
+      return true;
+    });
+    int pageBytes = Objects.requireNonNull(mesh.node(1).data().get(0, 4)).length;
+
+    lose(mesh.node(1), 4);
+    mesh.await(3_000, () -> isRepaired(mesh.node(1)));
+
+    assertThat(synced(mesh.node(1), 0)).isEqualTo(verdicts(1, 200));
+    assertThat(bytes.get()).isBetween((long) pageBytes, 20L * pageBytes);
   }
 
   @Test
