@@ -53,6 +53,13 @@ These were not measured by themselves:
 | A large record is not copied whole | 12 among the 1,000 |
 | A heap that is filling is walked less often | Nine walks in a node's first minute |
 
+## Upkeep in a congested mesh
+
+After faults among 1,000 real nodes, the mean node sent 0.2 to 1.1 MB/s of `PROOF`, and 0.1 to 0.4 of `FINDS`. The proofs had about five times the bytes of the pages that were repaired. By reading, a search asked for everything from a gap to the log's end, and got up to 256 kB.
+Now it asks for the gap, and [both kinds of upkeep yield](../docs/protocol/overload.md). **The gain was not measured among real nodes.**
+
+To stop them was ruled out by reasoning: f liars and one slow seat can keep a mesh congested for good. They can now slow the scoring of late outcomes, to 16 pages a second from 2,048.
+
 ## Profiles in the class cache
 
 For minutes, a third or more of a node's Java time is in the quick compiler's code, while the optimising compiler takes up to 0.1 core. A JDK 25 cache can hold profiles, so `scripts/train` records a node in a rig of 300. Nodes then optimise those methods as they start.
