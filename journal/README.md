@@ -29,6 +29,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [The disk](disk.md)
 - [The disk: archiving by itself, and why there is no erasure code yet](disk-growth.md)
 - [Retention: deleting old entries without anyone's word](retention.md)
+- [An independent test of retention and run keys](breaking-retention-and-run-keys.md)
 - [Erasure shares: not built, and what they would take](shares.md)
 - [Finding a prefix's pages](page-index.md)
 

@@ -40,7 +40,7 @@ A step of the time costs each log a sync and half a volume of zeros. At steps of
 - `ExpiredPagesTest` cuts the power at every write and sync of a deletion, on real files.
 - `lab/cases/logs/retention.py` has six processes, and searches every byte of their data folders for the expired entries.
 
-The simulator's sweeps set no retention, and `model/logs.pml` has none.
+[An independent test](breaking-retention-and-run-keys.md) found two more bugs. The simulator's sweeps set no retention, and `model/logs.pml` has none.
 
 ## Run keys in volumes
 
