@@ -2,7 +2,8 @@ package repmesh.node.net;
 
 /** What all links together have carried, and what they hold in memory now. */
 final class Traffic {
-  private static final int TURN_BYTES = 256 << 10;
+  /** More than a large mesh brings during the longest rest, or a node that rests falls behind. */
+  private static final int TURN_BYTES = 1 << 20;
 
   long turns;
   long bytesIn;
