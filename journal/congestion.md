@@ -73,10 +73,52 @@ All shared four cores of a crowded machine, at 0.15 core a node. Their speed var
 |---|---|---|---|
 | none, and no reuse of receipts | 22.6; 41.2 and 26.8; 41.5 | 62 and 53 | 2, 20 and 6, 10 |
 | **3 transits** | 5.2; 10.0 and 5.6; 9.5 and 5.5; 8.2 | 9.8, 7.2 and 6.2 | none |
-| 2 transits | 2.5; 4.7 and 8.1; 13.0 | 3.0 and 16 | not recorded |
-| 3 times what the transit exceeds 125 ms | 6.7; 10.5 | 9.4 | not recorded |
+| 2 transits | 2.5; 4.7 and 8.1; 13.0 | 3.0 and 16 | none, and 0, 1 |
+| 3 times what the transit exceeds 125 ms | 6.7; 10.5 | 9.4 | none |
 
 Two of the three chosen runs still had blocks over 10 s, 38 and 8, and all had stale spells. The runs cannot rank the last three rows.
+
+One lift of the last row counted as late at a fresh node, even from the 200. The node had made it in 5 s, and its event was read 5.8 s later. Whether the API's thread or the driver held it is not known.
+
+## Among 1,000 real nodes the gap itself made the mesh stale
+
+That run had the rule of `98270df5`. It did not collapse, but after each fault the gap went to 2.0 to 2.25 s, watermarks were 9.5 to 12 s old, and all nodes were stale on and off. Medians of the sampled nodes:
+
+| | gap, s | items a second | cores | age of the watermark, s |
+|---|--:|--:|--:|--:|
+| calm | usual | 1,500 | 0.56 | 3.0 |
+| calm, with a fifth asking | 1.0 | 1,000 to 1,330 | 0.50 to 0.54 | 5.0 to 5.6 |
+| after a site's return | 1.4 to 2.2 | 500 to 630 | 0.66 to 0.73 | 6.8 to 10 |
+
+So at that size pages are a small part of the work, and the simulation overrated the gap. It was also asked for too soon: a calm transit on a crowded host is 0.3 to 0.5 s, and one late tick sufficed.
+
+Seats now report the delay, and the timeouts follow that. The gap leaves out the first 250 ms, and stops at 1.25 s, or 1.5 among 3,000, until most seats are 0.75 s late.
+
+| | 16 seats that check 24 signatures a second: fresh, worst block, posts refused | 49 seats at load 2 |
+|---|---|---|
+| No congestion control | 9 to 25%, 13 to 16 s, 84 to 90% | |
+| The lower gap | 53 to 94%, 6 to 12 s, 13 to 36% | 5.1; 7.3 and 6.9; 13.9 |
+| **and a report that rises while news waits** | 100%, 1 to 2 s, 0 to 4% | 4.8; 6.9 and 5.3; 13.2 |
+
+The first column has five or six seeds. At 18 signatures a second four of five seeds were always fresh, and one was stale nearly throughout, which is not traced.
+With the lower gap alone, 22 real nodes took 6.6; 10.4 s, in one run. **The last row has not run on a large mesh.**
+
+## A node that rested fell behind
+
+Among 500 real nodes, those of a host with much steal trailed by seconds on some links, with an idle thread. A node rests up to 80 ms between turns where cores are short. Once a turn had read 256 KiB, each further link got 8 KiB, and the node counted as behind. A large mesh brings that much during one rest.
+
+    ./repmesh bench rig --nodes 1000 --rate 200 --traffic steady --warmup 20 --seconds 30 --pin 11
+
+A busy loop shared the node's core, so it had 0.48 of it. One run each:
+
+| | p50; p99 to block, s | Mbit/s that it read |
+|---|---|--:|
+| 256 KiB | 27; never. The rig itself fell 20 s behind too | 13 |
+| and no rest after such a turn | 5.5; 8.5 | 25 |
+| **1 MiB** | 3.7; 6.7 | 25 |
+
+That this is what held the real nodes back is by reading: their host kept no metrics.
+The first run also counted 96 blocks as missing at a node that had turned `fresh`. The rig takes its seats' verdicts for acknowledged though its own view, 20 s late, had not marked them. That explanation was not checked.
 
 ## Wrong guesses
 

@@ -540,7 +540,7 @@ public final class MeshCore {
         new SyncStatus(
             isPartial(),
             freshness.lagMillis(),
-            gossip.askedGapMillis(),
+            gossip.reportedDelayMillis(),
             gossip.congestedGapMillis()),
         writeObstacle() == null,
         hearsWriteQuorum(),

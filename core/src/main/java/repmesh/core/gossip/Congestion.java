@@ -10,67 +10,89 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 
 /**
- * The gap between pages that the mesh can afford. Every node pays for each page and heartbeat,
- * whatever is in it. So a seat that is short of CPU asks for a gap in proportion to how late the
- * heartbeats reach it, and all keep the gap that over f seats ask for. Liars can raise neither.
+ * How late the mesh is for lack of CPU. A seat that is short of it reports how late the heartbeats
+ * reach it. The gap between pages, and the timeouts, follow what over f seats report, so liars
+ * cannot raise them.
  */
 final class Congestion {
+  private static final int GAPS_PER_DELAY = 3;
+
+  /** A prompt mesh takes so long for a sync, a bundle and two links. */
+  private static final long USUAL_MILLIS = 2 * Timing.TICK_MILLIS;
+
   /** A post must still get its page before it times out. */
   private static final long MOST_GAP_MILLIS = 4_000;
 
-  /** A watermark is four gaps old, or five after a wasted turn. More than this takes most seats. */
-  private static final long MOST_FRESH_MILLIS = 1_500;
+  private static final int MOST_MILLIS = 2_000;
 
-  /** A longer gap mostly makes the mesh stale, so it lasts only while it is needed. */
-  private static final long MOST_HELD_MILLIS = 2_000;
+  /**
+   * With a longer delay the mesh is stale anyway, and only its queues are left to save. That counts
+   * only while it lasts, and only if most seats have it.
+   */
+  private static final long STALE_MILLIS = 750;
 
-  private static final int GAPS_PER_TRANSIT = 3;
-  private static final long FADE_MILLIS_PER_TICK = Timing.TICK_MILLIS / 10;
+  private static final long RISE_MILLIS_PER_TICK = 32;
+  private static final long FADE_MILLIS_PER_TICK = 4;
 
   /** By seat, how old its newest heartbeat was when it came. */
   private int[] transits = {};
 
-  private final Int2IntMap asked = new Int2IntOpenHashMap();
+  private final Int2IntMap reports = new Int2IntOpenHashMap();
   private long tickMillis = Long.MAX_VALUE;
   private long heldMillis;
-  private long askedMillis;
+  private long reportedMillis;
+  private long delayMillis;
   private long gapMillis;
 
-  void heard(int seat, long transitMillis, long askedMillis) {
+  void heard(int seat, long transitMillis, long reportedMillis) {
     if (Reporter.isGuest(seat)) {
       return;
     }
     transits = IntArrays.grow(transits, seat + 1);
-    transits[seat] = Math.clamp(transitMillis, 0, (int) MOST_GAP_MILLIS);
-    if (askedMillis > 0) {
-      asked.put(seat, (int) Math.min(askedMillis, MOST_GAP_MILLIS));
+    transits[seat] = Math.clamp(transitMillis, 0, MOST_MILLIS);
+    if (reportedMillis > 0) {
+      reports.put(seat, (int) Math.min(reportedMillis, MOST_MILLIS));
     } else {
-      asked.remove(seat);
+      reports.remove(seat);
     }
   }
 
   /**
    * Once in each tick. Fewer pages do not shorten a slow network, so only a node that has work
-   * waiting, or whose ticks come late, asks.
+   * waiting, or whose ticks come late, reports.
+   *
+   * @param newsWaits see {@link RelayLinks}. A queue that stands shows before the transit does
    */
-  void review(long uptimeMillis, boolean framesWait, Roster roster, IntPredicate isHeard) {
+  void review(
+      long uptimeMillis,
+      boolean framesWait,
+      boolean newsWaits,
+      Roster roster,
+      IntPredicate isHeard) {
     boolean isShort = framesWait || 2 * (uptimeMillis - tickMillis) > 3 * Timing.TICK_MILLIS;
     tickMillis = uptimeMillis;
-    long neededMillis = isShort ? GAPS_PER_TRANSIT * medianTransitMillis(roster) : 0;
-    // The gap hides the shortage that called for it, so it fades slowly.
-    heldMillis =
-        Math.min(Math.max(neededMillis, heldMillis - FADE_MILLIS_PER_TICK), MOST_HELD_MILLIS);
-    long millis = Math.min(Math.max(neededMillis, heldMillis), MOST_GAP_MILLIS);
-    askedMillis = millis > Timing.pageMillis(roster.seatCount()) ? millis : 0;
-    gapMillis =
+    long ownMillis = isShort ? medianTransitMillis(roster) : 0;
+    // The gap hides the shortage that called for it, so a report fades slowly.
+    long nextMillis =
+        framesWait && newsWaits
+            ? Math.max(heldMillis, USUAL_MILLIS) + RISE_MILLIS_PER_TICK
+            : heldMillis - FADE_MILLIS_PER_TICK;
+    heldMillis = Math.min(Math.max(ownMillis, nextMillis), STALE_MILLIS);
+    long millis = Math.max(ownMillis, heldMillis);
+    reportedMillis = millis > USUAL_MILLIS ? millis : 0;
+    delayMillis =
         Math.max(
-            Math.min(askedBy(roster.liarsAtMost() + 1, roster, isHeard), MOST_FRESH_MILLIS),
-            askedBy(Quorums.majority(roster), roster, isHeard));
+            Math.min(reportedBy(roster.liarsAtMost() + 1, roster, isHeard), STALE_MILLIS),
+            reportedBy(Quorums.majority(roster), roster, isHeard));
+    long freshGapMillis =
+        Math.min(GAPS_PER_DELAY * lateMillis(), Timing.congestedPageMillis(roster.seatCount()));
+    long moreMillis = GAPS_PER_DELAY * Math.max(0, delayMillis - STALE_MILLIS);
+    gapMillis = Math.min(freshGapMillis + moreMillis, MOST_GAP_MILLIS);
   }
 
-  /** What this node's heartbeats ask for, or 0. */
-  long askedMillis() {
-    return askedMillis;
+  /** The delay that this node's heartbeats report, or 0. */
+  long reportedMillis() {
+    return reportedMillis;
   }
 
   /** 0 while the mesh keeps up. */
@@ -80,13 +102,18 @@ final class Congestion {
 
   /** How much further apart than usual heartbeats are. */
   long stretchMillis() {
-    return Math.max(0, gapMillis + Timing.TICK_MILLIS - Timing.HEARTBEAT_MILLIS);
+    return Math.max(0, gapMillis() + Timing.TICK_MILLIS - Timing.HEARTBEAT_MILLIS);
   }
 
-  private long askedBy(int count, Roster roster, IntPredicate isHeard) {
-    return asked.size() < count
+  /** How much longer than usual an item takes to come. */
+  long lateMillis() {
+    return Math.max(0, delayMillis - USUAL_MILLIS);
+  }
+
+  private long reportedBy(int count, Roster roster, IntPredicate isHeard) {
+    return reports.size() < count
         ? 0
-        : Quorums.reachedBy(count, roster, seat -> isHeard.test(seat) ? asked.get(seat) : 0);
+        : Quorums.reachedBy(count, roster, seat -> isHeard.test(seat) ? reports.get(seat) : 0);
   }
 
   private long medianTransitMillis(Roster roster) {

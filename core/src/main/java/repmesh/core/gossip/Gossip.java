@@ -241,17 +241,17 @@ public final class Gossip {
     return logs.congestion().gapMillis();
   }
 
-  /** The gap that this node asks for, or 0 if it keeps up. */
-  public long askedGapMillis() {
-    return logs.congestion().askedMillis();
+  /** The delay that this node reports, or 0 if it keeps up. */
+  public long reportedDelayMillis() {
+    return logs.congestion().reportedMillis();
   }
 
   /**
-   * How much longer a congested mesh takes to answer: a question and its answer wait in several
-   * queues.
+   * How much longer a congested mesh takes to answer: a question and its answer wait in four
+   * queues, and some are twice the median.
    */
   public long congestedWaitMillis() {
-    return 3 * logs.congestion().stretchMillis();
+    return 8 * logs.congestion().lateMillis();
   }
 
   /** A live seat's newest heartbeat is no older. */
@@ -307,7 +307,7 @@ public final class Gossip {
     PageHeader heard = last(peers.self());
     long expired = heard.stampMillis() < logs.horizonMillis() ? heard.number() : 0;
     long lastLost = Math.max(expired, holdings.mayHidePages() ? 0 : lastLostPage());
-    return new GossipSection(lastLost, logs.congestion().askedMillis()).toBytes();
+    return new GossipSection(lastLost, logs.congestion().reportedMillis()).toBytes();
   }
 
   private long lastLostPage() {

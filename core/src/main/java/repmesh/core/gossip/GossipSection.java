@@ -8,9 +8,9 @@ import repmesh.core.log.Sections;
  * What a heartbeat says to gossip.
  *
  * @param lostUpTo the last of its author's pages that nobody should wait for, or 0
- * @param gapMillis the gap between pages that its author asks for, or 0
+ * @param delayMillis how late heartbeats reach its author for lack of CPU, or 0
  */
-record GossipSection(long lostUpTo, long gapMillis) {
+record GossipSection(long lostUpTo, long delayMillis) {
   private static final GossipSection NONE = new GossipSection(0, 0);
 
   static GossipSection in(Sections sections) {
@@ -26,7 +26,7 @@ record GossipSection(long lostUpTo, long gapMillis) {
         ? new byte[0]
         : ByteWriter.encode(out -> {
           out.number(lostUpTo);
-          out.number(gapMillis);
+          out.number(delayMillis);
         });
   }
 }

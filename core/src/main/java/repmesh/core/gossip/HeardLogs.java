@@ -74,7 +74,8 @@ final class HeardLogs {
   void beat(HeardLog log, Heartbeat heartbeat) {
     GossipSection said = GossipSection.in(heartbeat.sections());
     log.beat(heartbeat, said.lostUpTo());
-    congestion.heard(log.reporter(), clock.nowMillis() - heartbeat.stampMillis(), said.gapMillis());
+    congestion.heard(
+        log.reporter(), clock.nowMillis() - heartbeat.stampMillis(), said.delayMillis());
     changed(log);
   }
 
@@ -164,6 +165,7 @@ final class HeardLogs {
     congestion.review(
         clock.uptimeMillis(),
         backlogMillis > Timing.TICK_MILLIS,
+        newsWaits,
         membership.inForce(),
         seat -> newestMillis(seat) > sinceMillis);
     skipsAhead = isBehind() && (isOvertaken() || awaitsRefill());
@@ -239,7 +241,7 @@ final class HeardLogs {
   }
 
   long silentMillis() {
-    return SILENT_MILLIS + congestion.stretchMillis();
+    return SILENT_MILLIS + congestion.stretchMillis() + 2 * congestion.lateMillis();
   }
 
   long memoryMillis() {

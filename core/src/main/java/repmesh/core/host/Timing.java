@@ -46,6 +46,14 @@ public final class Timing {
     return Math.min(USUAL_PAGE_MILLIS, allowedPageMillis(seats));
   }
 
+  /**
+   * The longest gap of a late mesh that may yet stay fresh. A watermark is up to five gaps and five
+   * delays old, so the longest is worth it only where pages are much of a node's work.
+   */
+  public static long congestedPageMillis(int seats) {
+    return Math.clamp(seats / 2, 1_250, 1_500);
+  }
+
   /** The gap by which a reporter's allowance is reckoned. Every reader of its pages must agree. */
   public static long allowedPageMillis(int seats) {
     return Math.clamp(seats * 1_000L / MESH_PAGES_PER_SECOND, LEAST_PAGE_MILLIS, MOST_PAGE_MILLIS);

@@ -12,7 +12,7 @@ public final class PagePace {
   private final LongSupplier congestedMillis;
   private long setMillis;
 
-  /** {@code congestedMillis} is the gap that the mesh asks for, or 0 if it keeps up. */
+  /** {@code congestedMillis} is the gap that a late mesh keeps, or 0 if it keeps up. */
   public PagePace(LongSupplier congestedMillis) {
     this.congestedMillis = congestedMillis;
   }
@@ -31,7 +31,7 @@ public final class PagePace {
         - Timing.TICK_MILLIS / 2;
   }
 
-  /** The usual gap, or else the one that is set, unless the mesh asks for more. */
+  /** The usual gap, or else the one that is set, unless the mesh is late. */
   public long stretched(long usualMillis) {
     return Math.max(setMillis > 0 ? setMillis : usualMillis, congestedMillis.getAsLong());
   }

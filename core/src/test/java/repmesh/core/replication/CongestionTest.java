@@ -47,7 +47,7 @@ class CongestionTest {
     mesh.nodes().subList(0, 3).forEach(node -> node.takeForEachFrame(30));
     post(20_000);
 
-    assertThat(mesh.node(0).core().status().sync().askedGapMillis()).isPositive();
+    assertThat(mesh.node(0).core().status().sync().reportedDelayMillis()).isPositive();
     assertThat(mesh.nodes()).allMatch(node -> gapAt(node) == 0);
   }
 
@@ -58,7 +58,7 @@ class CongestionTest {
     List<TestNode> others = mesh.nodes().subList(4, 16);
 
     keepsItsPromises(others);
-    assertThat(others).allMatch(node -> gapAt(node) == 1_500);
+    assertThat(others).allMatch(node -> gapAt(node) == 1_250);
   }
 
   @Test

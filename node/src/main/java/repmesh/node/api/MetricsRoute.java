@@ -81,7 +81,7 @@ final class MetricsRoute {
       out.put("state", "state", Json.word(condition), condition == status.condition() ? 1 : 0);
     }
     out.put("lag_seconds", status.sync().lagMillis() / 1e3);
-    out.put("asked_gap_seconds", status.sync().askedGapMillis() / 1e3);
+    out.put("reported_delay_seconds", status.sync().reportedDelayMillis() / 1e3);
     out.put("congested_gap_seconds", status.sync().congestedGapMillis() / 1e3);
     out.put("evidence_partial", status.sync().partial());
     out.put("writable", status.takesPosts());
