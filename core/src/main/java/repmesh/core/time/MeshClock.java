@@ -197,7 +197,8 @@ public final class MeshClock {
     }
     boolean isDisputed = certainty == Certainty.KEPT && reviewOutage(echo(uptimeMillis));
     // To ask all takes a signature of each, which a node that is slow to start can least afford.
-    if (isDisputed || uptimeMillis - settledMillis > SETTLING_MILLIS / 2 + poll.askingAllMillis()) {
+    if (isDisputed
+        || uptimeMillis - settledMillis > (SETTLING_MILLIS + poll.askingAllMillis()) / 2) {
       poll.askAll();
     }
     poll.tick(
@@ -213,7 +214,7 @@ public final class MeshClock {
    * dial every seat would end a large mesh that is only slow to start.
    */
   private long relaysMillis() {
-    return Math.max(2 * Timing.PROMISE_MILLIS, 40 * poll.askingAllMillis());
+    return Math.max(2 * Timing.PROMISE_MILLIS, 20 * poll.askingAllMillis());
   }
 
   /** Tells whether all seats must be asked. */

@@ -31,7 +31,7 @@ final class TimePoll {
   /** How often each seat is asked. */
   enum Pace {
     IDLE(2_000, 250),
-    URGENT(250, 1);
+    URGENT(250, 2);
 
     private final long leastMillis;
     private final long millisPerSeat;

@@ -30,7 +30,7 @@ import repmesh.core.wire.MessageType;
 final class TimeRelay {
   private static final long ROUND_MILLIS = 500;
 
-  /** Seats without a link are mostly down, so only answers make a round larger. */
+  /** Seats without a link are mostly down, so only its own answers make a round of walks larger. */
   private static final int LEAST_QUESTIONS = 16;
 
   private static final int QUESTIONS_PER_ANSWER = 4;
@@ -40,6 +40,9 @@ final class TimeRelay {
 
   private static final int DIALS_PER_UNLINKED_CELL = 8;
 
+  /** A walk goes through random neighbours, at up to eight times the cost. */
+  private record Question(long askedMillis, boolean isWalk) {}
+
   private final Clock clock;
   private final RandomGenerator random;
   private final Peers peers;
@@ -48,11 +51,18 @@ final class TimeRelay {
   private final TimePoll poll;
   private final Supplier<Echo> ownEcho;
   private final Every rounds = new Every(ROUND_MILLIS);
-  private final Map<Long, Long> askedMillisByNonce = new TreeMap<>();
+  private final Map<Long, Question> questionsByNonce = new TreeMap<>();
+
+  /** The seats that have lately answered through their cell, and when. They need no walk. */
+  private final Map<Integer, Long> reachedMillisBySeat = new TreeMap<>();
+
   private final Map<Integer, Integer> servedByPeer = new TreeMap<>();
 
   /** As of this round's start. */
   private List<Integer> linked = List.of();
+
+  /** The last round's start at which this node was not asking all seats, or else its first. */
+  private long calmMillis = Long.MAX_VALUE;
 
   private int served;
   private int answers;
@@ -78,13 +88,15 @@ final class TimeRelay {
   void tick(boolean lacksTheTime) {
     long nowMillis = clock.uptimeMillis();
     if (rounds.isDue(nowMillis)) {
-      askedMillisByNonce.values().removeIf(this::isTooOld);
+      questionsByNonce.values().removeIf(this::isTooOld);
+      reachedMillisBySeat.values().removeIf(it -> nowMillis - it > Timing.PROMISE_MILLIS);
       servedByPeer.clear();
       served = 0;
       linked = otherSeats(peers::isUp);
       if (lacksTheTime && poll.isAskingAll()) {
         ask(nowMillis);
       }
+      calmMillis = poll.isAskingAll() ? Math.min(calmMillis, nowMillis) : nowMillis;
       answers = 0;
     }
   }
@@ -113,17 +125,26 @@ final class TimeRelay {
         continue;
       }
       int relay = relays.computeIfAbsent(cell, this::relayIn);
-      askedMillisByNonce.put(nonce, clock.uptimeMillis());
+      questionsByNonce.put(nonce, new Question(clock.uptimeMillis(), false));
       peers.send(relay, new RelayedProbe(peers.self(), seat, nonce, List.of()));
       if (peers.isUp(relay) || !poll.isAskingAll()) {
         onTheirWay.add(seat);
-      } else if (dials[cell]++ < DIALS_PER_UNLINKED_CELL) {
+      } else if (dials[cell]++ < dialsPerUnlinkedCell()) {
         direct.add(seat);
       }
     }
     peers.send(direct, new Probe(clock.uptimeMillis()));
     direct.intStream().filter(peers::isUp).forEach(onTheirWay::add);
     return onTheirWay;
+  }
+
+  /**
+   * At a start of all, no cell has a link until the first handshakes end. To dial more seats for
+   * that would only delay those, so a large mesh begins with none.
+   */
+  private long dialsPerUnlinkedCell() {
+    long askingMillis = Math.max(ROUND_MILLIS, clock.uptimeMillis() - calmMillis);
+    return Math.min(DIALS_PER_UNLINKED_CELL, askingMillis / (2 * poll.askingAllMillis()));
   }
 
   /** The first linked seat of the cell's line, since another's link would then never close. */
@@ -141,12 +162,14 @@ final class TimeRelay {
   }
 
   private void ask(long nowMillis) {
-    var unlinked = new ArrayList<>(otherSeats(seat -> !peers.isUp(seat)));
+    var unlinked =
+        new ArrayList<>(
+            otherSeats(seat -> !peers.isUp(seat) && !reachedMillisBySeat.containsKey(seat)));
     if (linked.isEmpty() || unlinked.isEmpty()) {
       return;
     }
     long nonce = random.nextLong();
-    askedMillisByNonce.put(nonce, nowMillis);
+    questionsByNonce.put(nonce, new Question(nowMillis, true));
     Collections.shuffle(unlinked, random);
     int count = Math.min(unlinked.size(), LEAST_QUESTIONS + QUESTIONS_PER_ANSWER * answers);
     for (int seat : unlinked.subList(0, count)) {
@@ -203,15 +226,19 @@ final class TimeRelay {
 
   /** A forgery costs no penalty, since honest relays pass answers on unchecked. */
   private void take(int peer, RelayedProbe probe, RelayedEcho answer) {
-    Long askedMillis = askedMillisByNonce.get(probe.nonce());
+    Question question = questionsByNonce.get(probe.nonce());
     Reporter seat = membership.directory().find(probe.seat());
-    if (askedMillis == null || isTooOld(askedMillis) || seat == null || peers.isUp(probe.seat())) {
+    if (question == null || isTooOld(question) || seat == null || peers.isUp(probe.seat())) {
       return;
     }
     peers.chargeSignatures(peer, 1);
     if (answer.isSignedBy(seat.key(), signatures)) {
-      answers++;
-      poll.take(probe.seat(), answer.echo().askedAt(askedMillis));
+      if (question.isWalk) {
+        answers++;
+      } else {
+        reachedMillisBySeat.put(probe.seat(), clock.uptimeMillis());
+      }
+      poll.take(probe.seat(), answer.echo().askedAt(question.askedMillis));
     }
   }
 
@@ -221,7 +248,7 @@ final class TimeRelay {
     return ++served <= SERVED_PER_ROUND || isWithinShare;
   }
 
-  private boolean isTooOld(long askedMillis) {
-    return clock.uptimeMillis() - askedMillis > Timing.SPREAD_MILLIS;
+  private boolean isTooOld(Question question) {
+    return clock.uptimeMillis() - question.askedMillis > Timing.SPREAD_MILLIS;
   }
 }

@@ -10,8 +10,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +25,7 @@ import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Directory;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
 import repmesh.core.roster.SignedRoster;
@@ -345,6 +348,30 @@ class MeshClockTest {
     mesh.run(1_000);
     assertThat(asked.cardinality()).isEqualTo(69);
     assertTheTimeIsOffBy(0);
+  }
+
+  @Test
+  void aSeatThatAnswersThroughItsCellIsNotAlsoAskedThroughRandomNeighbours() {
+    mesh = new TestMesh(70, 5, Rules.DEFAULT);
+    nodes(34, 70).forEach(TestNode::kill);
+    mesh.run(8_000);
+    Directory directory = mesh.node(0).core().directory();
+    IntUnaryOperator cellOf = seat -> directory.cells().cellOf(directory.get(seat));
+    var walkedTo = new TreeSet<Integer>();
+    mesh.filter((from, to, frame) -> {
+      if (MessageType.of(frame) == MessageType.RELAYED_PROBE) {
+        var in = new ByteReader(frame);
+        in.skip(1);
+        RelayedProbe probe = RelayedProbe.read(in);
+        if (probe.asker() == from && cellOf.applyAsInt(probe.seat()) != cellOf.applyAsInt(to)) {
+          walkedTo.add(probe.seat());
+        }
+      }
+      return true;
+    });
+    mesh.run(2_000);
+
+    assertThat(walkedTo).isNotEmpty().allMatch(seat -> seat >= 34);
   }
 
   @Test
