@@ -28,6 +28,9 @@ final class TimePoll {
   /** How often a seat is asked that does not answer before the next question is due. */
   private static final long REPEAT_MILLIS = Timing.SPREAD_MILLIS * 3 / 4;
 
+  /** Liars can keep frames waiting, so that puts a round off by only so many of its own lengths. */
+  private static final int MOST_ROUNDS_PUT_OFF = 3;
+
   /** How often each seat is asked. */
   enum Pace {
     IDLE(2_000, 250),
@@ -59,6 +62,10 @@ final class TimePoll {
   private long askedMillis = Long.MIN_VALUE / 2;
   private long periodMillis;
   private long askAllUntilMillis;
+  private long tickedMillis;
+
+  /** How long frames have waited since the last round. */
+  private long busyMillis;
 
   TimePoll(Peers peers, Clock clock, RandomGenerator random, Roster roster) {
     this.peers = peers;
@@ -82,7 +89,11 @@ final class TimePoll {
     long now = clock.uptimeMillis();
     BitSet asked = asked();
     long period = (now < askAllUntilMillis ? Pace.URGENT : pace).periodMillis(asked.cardinality());
+    busyMillis += peers.backlogMillis() > Timing.TICK_MILLIS ? now - tickedMillis : 0;
+    tickedMillis = now;
+    period += putOffMillis();
     if (now - askedMillis >= period) {
+      busyMillis = 0;
       long lifeMillis = Math.max(period, periodMillis) + Timing.SPREAD_MILLIS;
       readings.values().removeIf(reading -> now - reading.answeredMillis() > lifeMillis);
       askedMillis = now;
@@ -97,6 +108,21 @@ final class TimePoll {
                   asked.stream().filter(seat -> seat != peers.self() && !unanswered.get(seat))))
           .forEach((int seat) -> unanswered.set(seat));
     }
+  }
+
+  /**
+   * While most seats ask all, a busy node's next round would keep answers waiting until they no
+   * longer count. A node that starts among keepers adds little to their load.
+   */
+  private long putOffMillis() {
+    if (busyMillis == 0 || !isAskingAll()) {
+      return 0;
+    }
+    long keepers =
+        readings.values().stream().filter(it -> it.echo().certainty().keepsTheTime()).count();
+    return 2 * keepers > readings.size()
+        ? 0
+        : Math.min(busyMillis, MOST_ROUNDS_PUT_OFF * askingAllMillis());
   }
 
   void linkUp(int peer) {
