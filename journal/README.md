@@ -144,6 +144,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [Shares of the evidence](shares-of-the-evidence.md)
 - [Evidence in sorted runs](sorted-runs.md)
 - [What the evidence costs, and what a start waits for](evidence-cost.md)
+- [A restart of 1,000 nodes](restart-of-a-thousand.md)
 - [Refusing posts before dropping verdicts](refusing-before-dropping.md)
 - [Trying the cures for blocks and floods](trying-blocks-and-floods.md)
 - [Pauses, and the choice of collector](pauses.md)
