@@ -30,7 +30,7 @@ Nodes start at about second 4, and 6% between 9 and 18. The table has the second
 
 | | 1,000 seats | 1,000, factor 2.5 | 400, factor 2 |
 |---|--:|--:|--:|
-| Before | BASE | not run | 16.1 (207) |
+| Before | **1 node by 30** (134) | not run | 16.1 (207) |
 | Walks skip the seats that a cell reaches, and grow only by their own answers | 10.8 (124) | not run | 15.5 (204) |
 | And dials grow with the wait, from none | not run | none by 45 | not run |
 | And 500 questions a second, not 1,000 | 11.6 (81) | none by 45 | 10.6 (51) |
