@@ -39,6 +39,8 @@ That was the bug retry-logged-twice. A retry of an unread page looks like a new 
 
 The refusal ends after an hour of being fresh, since no key is promised for longer. The first plan was a header by which a client says that a request is new. A key that begins with the node's id says the same with no new field, and stays true when the client retries it at the next key.
 
+At first each search replaced the result of the last. Seed 34 among 6 nodes showed the cost at `b9312e56`. One page had no keys at any holder, so the search was repeated. A repeat fell into a cut and found no end, and after the heal the node refused every keyed request until the next one, which can be a quarter of an hour away. The old logs no longer grow, so one search that has left no page now stands until a restart (`aSearchThatIsRepeatedInACutTakesNothingBack`).
+
 A thief with the old key can put request keys in its log. It could then make a retry get a 422, or a 200 marked `expired`. On the captured machine it could drop that request anyway.
 
 ## Local blocks across a new key

@@ -45,7 +45,7 @@ public final class FormerRequests {
   private final LongSet doubtfulEntries = new LongOpenHashSet();
 
   private boolean isRead;
-  private boolean lacksPages;
+  private boolean lacksPages = true;
   private boolean isComplete;
 
   FormerRequests(int self, Disk disk, Membership membership, Salt salt) {
@@ -103,10 +103,13 @@ public final class FormerRequests {
     }
   }
 
-  /** A search has ended, and has left pages that it could not get at all, or none. */
+  /**
+   * A search has ended, and has left pages that it could not get at all, or none. The logs no
+   * longer grow, so what one search has seen stands, however little a later one gets.
+   */
   public void searched(boolean hasLeftPages) {
     isRead = true;
-    lacksPages = hasLeftPages || doubtfulEntries.size() >= MAX_DOUBTFUL_ENTRIES;
+    lacksPages &= hasLeftPages || doubtfulEntries.size() >= MAX_DOUBTFUL_ENTRIES;
   }
 
   public void complete() {
@@ -130,8 +133,7 @@ public final class FormerRequests {
   boolean mayHide(Post post) {
     return post.mayPrecedeKey()
         && !isComplete
-        && (!isRead
-            || lacksPages
+        && (lacksPages
             || post.entries().stream().allMatch(it -> doubtfulEntries.contains(hashOf(it))));
   }
 

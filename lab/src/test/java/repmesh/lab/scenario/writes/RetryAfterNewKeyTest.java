@@ -158,6 +158,31 @@ class RetryAfterNewKeyTest {
 
   @Test
   void aRetryFromBeyondAForkIsRefusedAndANewRequestIsNot() {
+    SimulatedMachine next = moveAfterAFork();
+
+    assertThat(mesh.post(next, NEVER_SAID, "key")).isInstanceOf(Outcome.NotDurable.class);
+    assertInLogOf(old, 1, mesh.post(next, SAID, "shared"));
+    assertThat(mesh.post(next, SAID, "new")).isEqualTo(entry(1));
+  }
+
+  @Test
+  void aSearchThatIsRepeatedInACutTakesNothingBack() {
+    SimulatedMachine next = moveAfterAFork();
+
+    // So many cuts that a search falls into one.
+    for (int seq = 1; seq <= 8; seq++) {
+      Runnable heal = mesh.cut(List.of(next));
+      mesh.pass(3 * PROMISED_MILLIS);
+      heal.run();
+      mesh.pass(PROMISED_MILLIS / 2);
+
+      assertThat(mesh.post(next, SAID, "new-" + seq)).isEqualTo(entry(seq));
+      assertThat(mesh.post(next, NEVER_SAID, "key")).isInstanceOf(Outcome.NotDurable.class);
+    }
+  }
+
+  /** Leaves the request "shared" before the fork, and "key" beyond it. */
+  private SimulatedMachine moveAfterAFork() {
     mesh.post(old, SAID, "shared");
     mesh.pass(PROMISED_MILLIS);
     Page rival = StolenLog.atItsEnd(mesh, old).sign(Entry.confirmation(SAID.prefix(), true));
@@ -169,10 +194,7 @@ class RetryAfterNewKeyTest {
     heal.run();
     SimulatedMachine next = moveToANewMachine();
     mesh.pass(6 * PROMISED_MILLIS);
-
-    assertThat(mesh.post(next, NEVER_SAID, "key")).isInstanceOf(Outcome.NotDurable.class);
-    assertInLogOf(old, 1, mesh.post(next, SAID, "shared"));
-    assertThat(mesh.post(next, SAID, "new")).isEqualTo(entry(1));
+    return next;
   }
 
   private static String idOf(SimulatedMachine seat) {
