@@ -46,7 +46,7 @@ The rig's figure for one signature's check is now of RSA under a known run key, 
 | limit | verdict |
 |---|---|
 | "Memory holds one flood, and not two" | **A trade-off, and still a known issue.** Refusing posts is a real gain. But [its own page](refusing-before-dropping.md) says that half the quota or twice the memory cures the rest, and the dropped verdicts are still on disk. A cut needs no liar at all. "They lose nothing" also assumes that all hear a post in 10 s, and the large runs were later than that. No test fills the memory by a cut or in a late mesh. Yet evidence-fills has left the known issues, and the row of promise 2 |
-| "A lifted prefix can be blocked again late" | **A bug.** Up to 4 minutes breaks promise 2. It names no two situations that look the same, and no test |
+| "A lifted prefix can be blocked again late" | **A bug.** Up to 4 minutes breaks promise 2. It names no two situations that look the same, and no test. Since fixed: a renewal from before a lift is tallied again at each new verdict |
 | "A node that restarts during a pause can pause an older block" | **A bug.** A restart ends a block's enforcement, and a saved beginning would cure it. It names no test |
 | "A retention goes by the mesh's time" | Fair for clocks that all agree. That a machine from an old snapshot needs a new key is a choice, with no reason given |
 

@@ -87,6 +87,7 @@ public final class Decisions {
 
   private final UnannouncedAllows unannounced;
   private final Deque<Prefix> overdue = new ArrayDeque<>();
+  private final SaltedSet<Prefix> toTallyForLift;
   private RepeatOffenders repeats;
   private List<Prefix> allowedHere = List.of();
   private List<Prefix> allowedByPolicy = List.of();
@@ -116,6 +117,7 @@ public final class Decisions {
     early = new EarlyBlocks(rules.lifeMillis(), certification, watched, salt);
     unenforced = new UnenforcedBlocks(certification, salt);
     onlyAllowed = new SaltedSet<>(salt);
+    toTallyForLift = new SaltedSet<>(salt);
     unannounced = new UnannouncedAllows(salt);
     repeats = new RepeatOffenders(rules.holdMillis(), 0, salt);
   }
@@ -361,6 +363,12 @@ public final class Decisions {
     if (early.isOn()) {
       entries.forEach(entry -> early.accused(entry.prefix()));
     }
+    if (!unenforced.isIdle()) {
+      entries.stream()
+          .map(Entry::prefix)
+          .filter(unenforced::needsTally)
+          .forEach(toTallyForLift::add);
+    }
   }
 
   /** Does a few milliseconds of the policy's and the early tier's work. True if there is more. */
@@ -385,6 +393,9 @@ public final class Decisions {
   }
 
   private void reviewUnderPolicy(Prefix prefix) {
+    if (unenforced.needsTally(prefix)) {
+      certification.attacks().refresh(prefix);
+    }
     change(
         prefix,
         () -> {
@@ -587,6 +598,9 @@ public final class Decisions {
     expire(suspected, SUSPICION_MILLIS);
     if (overdue.isEmpty()) {
       overdue.addAll(pooled.dueForReview(clock.nowMillis()));
+      while (!toTallyForLift.isEmpty()) {
+        overdue.add(toTallyForLift.removeFirst());
+      }
     }
     reviewOverdue(isTallied);
     long nowMillis = clock.nowMillis();

@@ -64,6 +64,15 @@ final class UnenforcedBlocks {
         : Math.max(shown.quorumMillis(), found.quorumMillis());
   }
 
+  /**
+   * Whether a quorum from before a lift awaits its certificate. Newer verdicts raise no alert
+   * meanwhile, so only a new tally tells if the lift applies.
+   */
+  boolean needsTally(Prefix prefix) {
+    FoundAttacks.Found found = isIdle() ? null : certification.attacks().of(prefix);
+    return found != null && policy.hasLiftFrom(prefix, found.quorumMillis());
+  }
+
   /** {@code accusedMillis}: since when the node's own sensor blocks it, or NEVER. */
   void review(
       Prefix prefix,

@@ -104,6 +104,12 @@ public record Interventions(
     return false;
   }
 
+  /** Whether some lift of the prefix is dated at that time or later. */
+  public boolean hasLiftFrom(Prefix prefix, long millis) {
+    return millis <= liftsByPrefix.getOrDefault(prefix, Long.MIN_VALUE)
+        || (!liftsOfAll.isEmpty() && millis <= liftsOfAll.getLast().toMillis);
+  }
+
   /** The entries behind {@link #lifts}. */
   public List<InForce> liftsOf(Prefix prefix, long millis) {
     return ofKind(LIFT).stream()

@@ -30,6 +30,7 @@ import repmesh.core.roster.Signer;
 import repmesh.core.testing.Attacks;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
+import repmesh.testing.KnownBug;
 
 class InterventionsTest {
   private static final long MINUTE = 60_000;
@@ -118,6 +119,57 @@ class InterventionsTest {
     assertThat(away.stateOf(NEW)).as("two liars").isEqualTo(State.WATCH);
     say(NEW, 100, 8);
     assertAll(NEW, State.BLOCK);
+  }
+
+  @Test
+  void aNewerQuorumBlocksAtOnceWhileARenewalFromBeforeTheLiftWaits() {
+    leaveARenewalWaiting(OLD);
+    operators.publish(joint(LIFT, OLD.toString(), 120 * MINUTE));
+    mesh.awaitAll(1_000, node -> node.stateOf(OLD) == State.WATCH);
+
+    say(OLD, 100, 9, 10);
+    assertThat(away.stateOf(OLD)).as("two liars").isEqualTo(State.WATCH);
+    say(OLD, 100, 8);
+    assertAll(OLD, State.BLOCK);
+  }
+
+  @Test
+  void aLiftThatIsPublishedAfterANewerQuorumEndsNothing() {
+    leaveARenewalWaiting(OLD);
+    SignedChange lift = joint(LIFT, OLD.toString(), 120 * MINUTE);
+    mesh.run(1_000);
+    accuseAll(OLD);
+    mesh.nodes().forEach(node -> node.changes().clear());
+    operators.publish(lift);
+    mesh.run(1_000);
+
+    assertAll(OLD, State.BLOCK);
+    assertThat(mesh.nodes()).allMatch(node -> node.changes().isEmpty());
+  }
+
+  @Test
+  void aLiftSinceATimeGoesByTheNewestQuorumWhileAnOlderRenewalWaits() {
+    leaveARenewalWaiting(OLD);
+    long sinceMillis = mesh.nowMillis();
+    mesh.run(1_000);
+    accuseAll(OLD);
+    operators.publish(liftSince(sinceMillis));
+    mesh.run(1_000);
+    assertAll(OLD, State.WATCH);
+  }
+
+  @Test
+  @KnownBug("pause-after-restart")
+  void aNodeThatRestartsInAPauseKeepsABlockFromBeforeIt() {
+    say(OWN, 100, away.number());
+    operators.publish(joint(PAUSE, "*", 60 * MINUTE));
+    for (int half = 0; half < 2; half++) {
+      mesh.run(mesh.rules().lifeMillis() / 2);
+      say(OWN, 100, away.number());
+    }
+    State before = away.stateOf(OWN);
+    restart(away);
+    assertThat(List.of(before, away.stateOf(OWN))).containsOnly(State.LOCAL);
   }
 
   @Test
@@ -304,6 +356,16 @@ class InterventionsTest {
         .filter(it -> sites.contains(it.site()))
         .mapToInt(Reporter::number)
         .toArray();
+  }
+
+  /** Each claim takes only a few, so it waits behind the others. */
+  private void leaveARenewalWaiting(Prefix prefix) {
+    Entry[] others = verdicts(5_000, 100);
+    for (int round = 0; round < 2; round++) {
+      mesh.nodes().subList(2, 5).forEach(node -> node.post(null, others));
+      mesh.run(4_000);
+      accuseAll(prefix);
+    }
   }
 
   private void accuseAll(Prefix prefix) {
