@@ -183,6 +183,7 @@ The core was written three times, and "the third core" is today's. **Start with 
 - [The third black-box check of the third core](third-core-third-check.md)
 - [The final black-box check](final-check.md)
 - [The whole check, begun](whole-check.md)
+- [A first check after run keys, congestion control and retention](first-check.md)
 - [Stolen keys and lost folders, on the third core](third-core-stolen-keys.md)
 - [Trying to lose an entry after the relay, the spool and the long tail](logs-under-faults.md)
 - [Trying for a wrong block after spare turns and sorted runs](blocks-under-faults.md)
