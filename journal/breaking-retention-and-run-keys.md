@@ -16,6 +16,7 @@ To keep the doubt longer would not do, since the jump is also forgotten once W c
 ## What is left
 
 - **A retention that is taken back in time still loses entries.** It was shortened, and lifted 20 s later. Nothing was deleted, and every read gave all. But the time of expiry had moved, so repair passed over those pages, and they were gone once each disk had been replaced. `status` had said `expired_before` throughout. The manual now says so.
+- `lab/cases/logs/retention.py` failed its last check once on `8bc13765`, and passed once on its parent. A spool file of the node that had been away still had expired entries. The check does not wait, but the cause was not shown.
 - Found by reading, and not run:
   - A renewal of an outcome is not checked against the expiry. So one that a roster has voided can be revived after its pages have gone.
   - A node that was away while a retention was both set and lifted takes outcomes for the time that expired, until a search shows it the gap.

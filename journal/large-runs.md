@@ -30,6 +30,7 @@ A tenth of the seats collude and are `--selfish`, and a guest joins for every fi
 | 4 | `c2103707` | 1,000, 200 | 46; 67 | 87 | 0.99 | **broken:** 3,678 late blocks, 20 missing, 29 false, 32 late lifts, 36 disagreements, 331,558 entries never acknowledged | 225 |
 | 5 | `6f5b2b7a` | 500, 84 | 1.4; 6.5 | 1.2 | 0.33 | kept | 66 |
 | 6 | `c39f9a7f` | 1,000, 167; `outages-and-restart --seconds 360` | 12; 28 | 27 | 0.54 calm, 0.94 at worst | **broken:** 15,289 late blocks, 37 false, 98 late lifts, 4,911 out of date when fresh, 134,112 entries never acknowledged, 3 nodes never `fresh` again | 293 |
+| 7 | `c96d9cdc` | 1,000, 200 | 6.5; 11.4 | 3.1 | 0.61 | **broken:** 176 late blocks and 19 late lifts, none seen at a `fresh` node | 211 |
 
 Counted from the 200, no breach of runs 2 and 4 was at a node that said `fresh`. That count is a lower bound: a node that takes over 3 s to give its status counts as not fresh. [Where run 4's time went](where-the-time-goes.md).
 
@@ -69,3 +70,20 @@ The mesh no longer collapses, and it writes again after the heal. But it does no
 - **One machine,** whose host withheld 53% of its CPU, was last for 36% of the blocks.
 
 Counted from the 200, no list was out of date when fresh, and the judge named four late blocks at a `fresh` node. In the three that it printed, the node was `stale` when its driver last asked, 2 to 3 s before the time named, and after the load. The driver went on reading events, and the judge took a node that was no longer asked for fresh. The driver now asks to the end. The fourth was not printed.
+
+[The restart's timeline](restart-of-a-thousand.md). The changes that followed this run have not met outages on real machines.
+
+## A hundred nodes on one machine
+
+`bench burst --nodes 100` on 32 idle cores, the two commits in turn. Every promise was kept.
+
+| | `44783acd` | `0ee15aed` |
+|---|---|---|
+| p99, s | 5.4; 8.0; 4.8 | 5.1; 4.8; 4.7 |
+| p50, s | 2.0; 3.4; 1.5 | 2.7; 2.5; 2.5 |
+| Cores of the mean node | 0.29; 0.29; 0.26 | 0.22; 0.21; 0.21 |
+| MiB | 595; 603; 577 | 518; 504; 500 |
+| Mbit/s in | 5.5; 5.6; 5.6 | 3.6; 3.1; 3.1 |
+| Idle | 13%; 16%; 14% | 29%; 28%; 31% |
+
+**No gain in time is shown, and the aim of 1 s is missed.** A quarter of the CPU is saved, but a longer congested gap may be part of that. The rule for that gap changed afterwards.

@@ -92,3 +92,86 @@ Cores of the mean node, by thread: core 0.617, disk 0.077, GC Thread 0.056, veri
 | Repeats for receipts, final heads and proofs | 66, 37 and 28 questions a second, in 730 forwarded messages | no |
 
 So the order of work changed. The rig, whose simulated seats never disagree or run late, had pointed at signatures and evidence. Coordination among real peers comes first.
+
+## After: `c96d9cdc`
+
+The same run on as many machines, with [the cures](large-runs.md#what-changed-between-runs-4-and-5), run keys, pages 400 ms apart and trained profiles. These machines had twice the steal.
+**The typical block took 6.5 s and the p99 11.4 s, which is 76 times the limit.** At the median node they took 1.4 and 3.1 s. Every post was acknowledged, and no block was missing or false. But 176 blocks and 19 lifts took over 10 s, at nodes that were not `fresh`, so the run failed.
+
+The shares are of all timed seconds, since blocks overlap. The slowest 1% is three sampled blocks.
+
+| ms from when the deciding verdict was due | typical of 232 blocks: half of the nodes | 90% | the last | slowest 1% (3): half | 90% | the last |
+|---|--:|--:|--:|--:|--:|--:|
+| the deciding verdict is at its node's core | 73 |  |  | 75 |  |  |
+| its page is signed | 380 |  |  | 417 |  |  |
+| its page is synced and sent | 395 |  |  | 426 |  |  |
+| quorum found | 610 | 980 | 6154 | 645 | 810 | 11047 |
+| claim heard | 780 | 865 | 3584 | 677 | 724 | 3801 |
+| endorsed | 783 | 1069 | 6153 | 678 | 780 | 9354 |
+| endorsement signed in a heartbeat | 1108 | 1455 | 6154 | 949 | 1163 | 9630 |
+| certificate complete | 1467 | 1899 | 6409 | 1146 | 1360 | 11327 |
+| `block` read by the driver | 1475 | 1966 | 6501 | 1154 | 1441 | 11398 |
+
+Of all timed blocks, the typical took 6471 ms to the last node, and the p99 11429 ms. The typical verdict took 1061 ms to be acknowledged, and the p99 3105 ms.
+
+| a node's time | mean | median | p90 | max |
+|---|--:|--:|--:|--:|
+| the core's thread: computing | 38.8% | 37.6% | 47.6% | 61.2% |
+| in the kernel, as to send and receive | 4.1% | 3.8% | 5.8% | 8.9% |
+| waiting for a CPU | 9.4% | 6.9% | 21.3% | 40.9% |
+| waiting for the disk | 0.0% | 0.0% | 0.0% | 0.0% |
+| idle, waiting for timers and peers | 47.7% | 51.8% | 61.2% | 67.1% |
+| all threads, in cores: computing | 0.523 | 0.503 | 0.651 | 0.863 |
+| in the kernel | 0.086 | 0.081 | 0.118 | 0.154 |
+| threads waiting for a CPU | 0.271 | 0.198 | 0.619 | 1.111 |
+| threads waiting for the disk | 0.03 | 0 | 0.107 | 0.303 |
+
+Cores of the mean node, by thread: core 0.428, worker 0.051, disk 0.033, api 0.023, GC Thread 0.022, C2 CompilerThre 0.016, G1 Conc 0.009, disk-read 0.007.
+
+| a host's time | mean | median | p90 | max |
+|---|--:|--:|--:|--:|
+| user | 35.2% | 33.8% | 42.3% | 57.1% |
+| system | 12.6% | 12.6% | 14.1% | 15.6% |
+| interrupts | 2.9% | 2.9% | 3.1% | 3.3% |
+| steal | 13.3% | 10.0% | 28.8% | 45.5% |
+| iowait | 0.7% | 0.7% | 0.8% | 1.4% |
+| idle | 35.3% | 37.4% | 51.4% | 57.5% |
+| a task waits for a CPU | 22.0% | 19.6% | 37.0% | 58.3% |
+| for the disk | 2.4% | 1.8% | 4.9% | 8.0% |
+| for memory | 0.0% | 0.0% | 0.0% | 0.0% |
+| driver, cores | 0.185 | 0.178 | 0.234 | 0.338 |
+| probe, µs | 1715.935 | 1669 | 2016 | 2836 |
+| nodes | 5 | 5 | 5 | 5 |
+
+| nodes most often last | of the blocks | ms behind the median node: found, claimed, certified, read | probe, µs | core computing | in the kernel | waiting for a CPU | threads on disk | own entries/s | Mbit/s in | out | struck, s | not fresh, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| sensor-69 | 15.9% | 4993, 1515, 3926, 4014 | 2608 | 46.0% | 5.1% | 31.0% | 0 | 137 | 20.866 | 4.726 | 0 | 3.272 |
+| sensor-771 | 11.6% | 6513, 4334, 5602, 5695 | 1748 | 39.1% | 5.4% | 15.9% | 0.189 | 88 | 20.375 | 7.707 | 0 | 7.18 |
+| sensor-434 | 9.1% | 5164, 1488, 4596, 4649 | 1929 | 47.3% | 5.8% | 25.6% | 0 | 329 | 22.931 | 10.716 | 0 | 1.111 |
+| sensor-797 | 7.3% | 9452, 357, 9630, 9683 | 1901 | 50.8% | 6.4% | 23.6% | 0.263 | 362 | 25.679 | 8.817 | 0 | 6.385 |
+| sensor-124 | 5.6% | 5514, 1073, 4811, 4905 | 1660 | 34.3% | 4.2% | 40.9% | 0 | 111 | 21.426 | 4.587 | 0 | 4.329 |
+| the median node |  |  | 1670 | 37.6% | 3.8% | 6.9% | 0 | 137 | 21.403 | 24.703 | 0 | 0 |
+
+| hosts most often last | of the blocks | ms behind the median node: found, claimed, certified, read | user | system | interrupts | steal | iowait | idle | a task waits for a CPU | for the disk | for memory | driver, cores | probe, µs | nodes |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| host 13 | 25.9% | 4945, 1540, 3926, 4014 | 49.4% | 13.2% | 2.5% | 27.8% | 0.4% | 6.7% | 46.8% | 5.0% | 0.0% | 0.272 | 2608 | 5 |
+| host 154 | 17.7% | 5321, 694, 5156, 5250 | 40.8% | 12.5% | 2.5% | 33.4% | 0.7% | 10.1% | 40.3% | 5.2% | 0.0% | 0.243 | 1929 | 5 |
+| host 77 | 15.1% | 5667, 4334, 6259, 6339 | 30.1% | 11.1% | 2.3% | 38.2% | 0.8% | 17.5% | 33.1% | 4.4% | 0.0% | 0.188 | 1748 | 5 |
+| host 82 | 8.2% | 9121, 357, 9386, 9436 | 42.2% | 12.7% | 2.3% | 31.4% | 0.7% | 10.6% | 39.6% | 5.7% | 0.0% | 0.264 | 1901 | 5 |
+| host 24 | 5.6% | 5514, 1073, 4811, 4905 | 42.4% | 11.7% | 2.1% | 38.3% | 0.4% | 5.1% | 58.3% | 7.4% | 0.0% | 0.138 | 1660 | 5 |
+| the median host |  |  | 33.8% | 12.6% | 2.9% | 10.0% | 0.7% | 37.4% | 19.6% | 1.8% | 0.0% | 0.178 | 1669 | 5 |
+
+### What it says
+
+- **The tail is now 70% of the time.** For the typical block 90% of the nodes are done at 2.0 s, and the last at 6.5 s.
+- **The last were on slower machines.** Five of 200 were last for 72% of the blocks. Their hosts withheld 28% to 38% of the CPU, and their nodes waited for a processor 16% to 41% of the time. They had no more work than others, and had already lost their roles as relays.
+- **Up to the 90%, nodes mostly wait, on timers.** The median core's thread is idle half the time. Of the median node's 1,475 ms, the page waits 307 to be signed, the claim 170, the vote 325, and the certificate 359 for the later votes.
+
+### What stands in the way
+
+| obstacle | the measurement | to try |
+|---|---|---|
+| A node needs 0.6 core, of which 0.43 on one thread, so a machine that is 40% slower falls behind | The last nodes' threads compute or wait for a processor 60% to 82% of the time | Hearing items takes 152 mcore, of which votes 49. A late node could count votes before it tallies, or take the certificate from its cell |
+| The mesh slows down though most machines have room | The congested gap was 1.0 s at the end, and the median host 37% idle. [Among 100](large-runs.md#a-hundred-nodes-on-one-machine), 29% of the CPU is idle at a p50 of 2.5 s | Find what the slowest fifth wait for. It was not traced |
+| Two waits for a signed item, each half a gap | 632 ms of 1,475 | Items 40 ms apart, as in the limit, would cost ten times the CPU. An item costs about 85 µs to hear, of which its signature is a fifth |
+| 3,000 nodes need about 0.9 core each, and 0.5 can be had | [The rig](page-keys.md#with-pages-400-ms-apart), which is a lower bound | A longer gap and a lower rate, or fewer signed items by design |
