@@ -607,6 +607,7 @@ public final class MeshCore {
 
   /** Saves what is not saved yet, as before a clean stop. */
   public void checkpoint() {
+    membership.save();
     certification.save();
   }
 

@@ -427,6 +427,11 @@ public final class Membership {
     noteTerm();
     exchange.tick(clock.uptimeMillis());
     confirmInvitations();
+    save();
+  }
+
+  /** Each tick does this, but a node may be stopped before its first. */
+  public void save() {
     if (saved.save(disk)) {
       disk.syncSoon(() -> {});
     }
