@@ -59,7 +59,7 @@ The same command at `c39f9a7f`, which shares keys on the disk. Only the last pai
 | MB/s written | 8.5; 8.4; 8.5 | 10.4; 9.6; 10.3 |
 | p99 to `block`, s | 2.5; 1.9; 1.3 | 5.2; 5.7; 1.1 |
 
-The shorter gap wins on a quiet host. On a slower one the node falls seconds behind.
+The shorter gap wins on a quiet host. On a slower one the node falls seconds behind. By `repmesh sizing` it also takes 49 TB of disk a year, where 650 ms takes 39.
 
 ## What it costs
 

@@ -11,11 +11,13 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class SizingCommandTest {
+  private static final int MEASURED_GAP_MILLIS = 650;
+
   /** What the rig's node kept for each verdict, without the index. */
   @ParameterizedTest
   @CsvSource({"1000, 150, 13.3", "1000, 30, 35.1", "3000, 150, 12.2", "3000, 30, 33.2"})
   void theDiskIsWhatWasMeasured(int seats, int rate, double bytesPerVerdict) {
-    JsonNode estimate = estimate(seats, rate, "3650d");
+    JsonNode estimate = estimate(seats, rate, "3650d", MEASURED_GAP_MILLIS);
     double verdicts = 3_650 * 86_400.0 * rate * estimate.required("logs_kept").asInt();
 
     assertThat(estimate.required("disk_gb").asDouble() * 1e9 / verdicts)
@@ -44,7 +46,22 @@ class SizingCommandTest {
   }
 
   private static JsonNode estimate(int seats, int rate, String days) {
-    Run run = inThisProcess("sizing", "--seats", seats, "--rate", rate, "--retain", days, "--json");
+    return estimate(seats, rate, days, 0);
+  }
+
+  private static JsonNode estimate(int seats, int rate, String days, int gapMillis) {
+    Run run =
+        inThisProcess(
+            "sizing",
+            "--seats",
+            seats,
+            "--rate",
+            rate,
+            "--retain",
+            days,
+            "--page-gap-ms",
+            gapMillis,
+            "--json");
     return new JsonMapper().readTree(run.succeeds().out());
   }
 }

@@ -44,9 +44,11 @@ final class Sizing {
 
   private final Roster roster;
   private final double rate;
+  private final long pageMillis;
 
-  Sizing(int seats, double rate) {
+  Sizing(int seats, double rate, long pageGapMillis) {
     this.rate = rate;
+    pageMillis = pageGapMillis > 0 ? pageGapMillis : Timing.pageMillis(seats);
     roster =
         Roster.found(
             new Charter("sizing", List.of(key(-1)), 1),
@@ -91,7 +93,7 @@ final class Sizing {
 
   /** What the logs of so many days take. */
   double vaultBytes(double days) {
-    double pagesPerSecond = 1 / (Timing.pageMillis(roster.seatCount()) / 1_000.0 + 1 / rate);
+    double pagesPerSecond = 1 / (pageMillis / 1_000.0 + 1 / rate);
     int witnessed = Math.min(roster.seatCount(), new Cells(roster).count() + 1);
     int logs = Math.max(logsKept(), witnessed);
     double bytesPerSecond =

@@ -11,6 +11,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import repmesh.cli.print.Result;
 import repmesh.cli.print.Table;
+import repmesh.core.replication.PagePace;
 import repmesh.core.roster.Roster;
 
 /** {@code repmesh sizing}: what to buy for each node. */
@@ -56,6 +57,12 @@ public final class SizingCommand implements Runnable {
       description = "How long logs are kept, as 90 or 90d. Default: for good.")
   private @Nullable String retain;
 
+  @Option(
+      names = "--page-gap-ms",
+      paramLabel = "MS",
+      description = "The nodes' page_gap_ms, for the disk's size. Default: as a node has it.")
+  private long pageGapMillis;
+
   @Mixin private Result result;
 
   @Override
@@ -63,9 +70,12 @@ public final class SizingCommand implements Runnable {
     require(seats >= Roster.MIN_SEATS && seats <= MOST_SEATS, "--seats is from 3 to 10,000.");
     require(rate > 0, "--rate is above 0.");
     require(
+        pageGapMillis >= 0 && pageGapMillis <= PagePace.MOST_SET_MILLIS,
+        "--page-gap-ms is from 0 to %d.".formatted(PagePace.MOST_SET_MILLIS));
+    require(
         retain == null || retain.matches("[1-9][0-9]{0,4}d?"),
         "--retain is a number of days, such as 90 or 90d.");
-    var sizing = new Sizing(seats, rate);
+    var sizing = new Sizing(seats, rate, pageGapMillis);
     require(
         rate <= sizing.quotaPerSecond(),
         "--rate is over a seat's quota, which is %d at that size."

@@ -4,7 +4,7 @@ import java.util.List;
 import repmesh.core.roster.Roster;
 
 /**
- * How long a roster has logs kept. A retention bounds the disk, which among 3,000 seats grows by 39
+ * How long a roster has logs kept. A retention bounds the disk, which among 3,000 seats grows by 49
  * TB a year. It is off unless the roster states one, since what it deletes is gone for good. Set it
  * where the law or the disk demands that: journal/retention.md.
  */
