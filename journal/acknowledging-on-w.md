@@ -1,5 +1,7 @@
 # Acknowledging on the marks of W seats
 
+*Status: replaced by [two-ways-to-acknowledge](two-ways-to-acknowledge.md). Subject: logs.*
+
 A page is acknowledged once a majority has marked it. W seats can be `fresh` without any honest one of those, since the two groups may share only liars. That is the root of five open bugs.
 
 | bug | why a bare majority causes it |

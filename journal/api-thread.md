@@ -1,5 +1,7 @@
 # One thread for the API, and what its clients may cost
 
+*Status: stands. Subject: operating.*
+
 **The problem.** The API sits at both ends of the time to block: a verdict comes in through it, and
 the block leaves through it. It also renders the biggest things a node ever says, such as 400,000
 blocks, and it must fit in a node's 512 MiB beside the pool.

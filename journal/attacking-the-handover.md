@@ -1,5 +1,7 @@
 # Attacking the handover and the upgrade on real processes
 
+*Status: a check. Subject: rosters.*
+
 A model that had written neither tried to break [the handover of rosters](../docs/protocol/rosters.md) and [the conversion of old disks](../docs/upgrading.md), with the source and the liars' keys. **It found no loss and no wrong answer,** but [one bug that stopped an upgrade](bugs/heard-page-bars-merge.md).
 Each story ran once, on four cores that other work kept busy, on the build of "List the new hash tables, and expect a bad seat's row". Those marked ‡ ran on that of "Record what the draft of the checkpoint's rules got wrong".
 

@@ -1,5 +1,7 @@
 # Attacking the rules of the checkpoint on paper
 
+*Status: a check. Subject: the whole design.*
+
 The rules for acknowledging, for the ceiling and for a change of roster were written as one page. A model that had not written them attacked that page twice: as a draft, and after its correction, then with the Java in view.
 **All traces here but B31 are reasoning, and were not run.** The overlaps are counted by `model/overlaps.py`, from 3 to 3,000 seats. The mends are the reader's proposals: the protocol says what was built.
 

@@ -1,5 +1,7 @@
 # Attested weights
 
+*Status: deleted design. Subject: credibility.*
+
 ## The problem
 
 A node whose weights are over a point higher than its peers' finds a quorum that they will not second, and keeps the block for

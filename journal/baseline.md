@@ -1,5 +1,7 @@
 # The baseline
 
+*Status: deleted design. Subject: speed.*
+
 ## The version to beat: `52a0110`
 
 It is the last of the first design. Later versions are run in turn with it, on like machines:

@@ -1,5 +1,7 @@
 # What the benchmark measures
 
+*Status: stands. Subject: testing.*
+
 The problem: one number, the p99 time to block everywhere, is to be compared across versions, and
 there are many ways for it to look better than the mesh is. `docs/benchmark.md` has the definitions.
 This records why they are so. All figures are from real processes on one 32-core machine that was

@@ -1,5 +1,7 @@
 # Blackholes in BIRD, with no orphans
 
+*Status: stands. Subject: enforcers.*
+
 **The problem.** Routes in a config file outlive whoever wrote it. A restart of the node must not
 flush them, yet the routes of a node that never returns must go.
 

@@ -1,5 +1,7 @@
 # Bugs of blocks that are left open
 
+*Status: partly replaced by [only-certificates-block](only-certificates-block.md) and [ceiling](ceiling.md). Subject: blocks.*
+
 Each has a test that shows it. The arguments are by reasoning, unless they name a run. lifted-blocks-return, retired-block-stays and stale-publishes are now [limits](../docs/limits.md).
 
 | bug | the cure that suggests itself | what speaks against it |

@@ -1,5 +1,7 @@
 # Trying for a wrong block after spare turns and sorted runs
 
+*Status: a check. Subject: blocks.*
+
 A model that wrote none of that code tried for 25 minutes, on real processes at `7880fe6c`, to get a false, missing or revived block at a node that says `fresh`. **It found none.**
 All runs shared four busy cores, so the times say little. Each ran once.
 

@@ -1,5 +1,7 @@
 # An independent test of retention and run keys
 
+*Status: a check. Subject: logs.*
+
 **The problem.** [Retention](retention.md) deletes logs, and [run keys](page-keys.md) changed how every page is signed and stored. Only their authors had tried them. This test had the source and the liars' keys, and half an hour.
 
 ## What broke
@@ -14,6 +16,8 @@ The first had a guard: an outage that is in doubt does not count. But the doubt 
 To keep the doubt longer would not do, since the jump is also forgotten once W clocks have agreed with it for a moment. The node's own clock alone would not either: the two fast nodes are over f, and others take their word on what has expired. The price of the cure is that a mesh whose time is ahead keeps new entries that much longer.
 
 ## What is left
+
+All of this has [since been mended](counted-time.md).
 
 - **A retention that is taken back in time still loses entries.** It was shortened, and lifted 20 s later. Nothing was deleted, and every read gave all. But the time of expiry had moved, so repair passed over those pages, and they were gone once each disk had been replaced. `status` had said `expired_before` throughout. The manual now says so.
 - `lab/cases/logs/retention.py` failed its last check once on `8bc13765`, and passed once on its parent. A spool file of the node that had been away still had expired entries. The check does not wait, but the cause was not shown.

@@ -1,5 +1,7 @@
 # Bugs found from outside
 
+*Status: deleted design. Subject: testing.*
+
 `52a0110` passed its 10,000 seeds and its hour on real processes. New clients and hostile peers then broke all four promises.
 [Earlier bugs](bugs-found.md) are listed apart. Three habits account for most of these:
 

@@ -1,5 +1,7 @@
 # Bugs found
 
+*Status: deleted design. Subject: testing.*
+
 ## By the simulator
 
 All are simulated. A seed belongs to the commit on which it failed: any change to the core or the

@@ -1,5 +1,7 @@
 # Catching up in a large mesh
 
+*Status: deleted design. Subject: gossip.*
+
 ## The problem
 
 At 3,000 seats a node that has lost its disk must take 11 minutes of news, 3 million pages and 170

@@ -1,5 +1,7 @@
 # Freshness rests on a ceiling
 
+*Status: stands. Subject: blocks.*
+
 The rules are in [the protocol](../docs/protocol/freshness.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # Credibility without private state
 
+*Status: stands. Subject: credibility.*
+
 ## The problem
 
 The second core saved credibility, adopted it from peers, attested it and rescored it. That still lost falls after an outage of all (N1-old, N3-large, DA2).

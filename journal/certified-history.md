@@ -1,5 +1,7 @@
 # Certification: where the code leaves the model
 
+*Status: partly replaced by [late-certificates](late-certificates.md) and [ceiling](ceiling.md). Subject: blocks.*
+
 [The protocol](../docs/protocol.md) comes from an executable model of one seat, in which a reference to a claim is as good as the claim, and a sweep fetches everything.
 These are the choices that real bytes, disks and bounds forced. Unless a figure is given, a choice rests on the argument here and on the tests in `mesh/.../certification`, and no rival was built.
 

@@ -1,5 +1,7 @@
 # A second reading of changed tests
 
+*Status: a check. Subject: testing.*
+
 A model that wrote none of these changes read their diffs. It planted no fault to see a test fail, so each verdict rests on reading alone.
 
 ## Less strict, and not repaired

@@ -1,5 +1,7 @@
 # Sums in sweeps, and a refill that goes by the chain
 
+*Status: stands. Subject: gossip.*
+
 ## Sums
 
 Among 3,000 seats, twelve partners each listed every item: 298 kB/s, for 0.6 items a second that were pulled.

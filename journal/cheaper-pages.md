@@ -1,5 +1,7 @@
 # What a page costs those who follow it
 
+*Status: deleted design. Subject: speed.*
+
 ## The problem
 
 At 3,000 seats a node follows about 4,400 pages a second. Each cost one check of a signature (28 µs on

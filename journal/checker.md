@@ -1,5 +1,7 @@
 # The checker
 
+*Status: stands. Subject: testing.*
+
 **The problem.** The simulator shares its `core`, and its author's ideas, with what it tests. A check
 from outside must know the right answer for real processes, whose weights, clocks and fault times it
 sees only roughly, and must last an hour at 7,500 verdicts a second.

@@ -1,5 +1,7 @@
 # Few claims in flight, and a shorter gap
 
+*Status: stands. Subject: blocks.*
+
 ## The problem
 
 Among 3,000 seats the p99 to `block` was 1.8 s in the rig, and votes took 100 thousandths of a core (mcore).
@@ -73,7 +75,7 @@ These were not measured apart.
 
 **Votes still swell after a heal.** Among those 1,000 nodes, with the pace above, votes took about 55 mcore, and a certificate had 0.4 MB while the mesh was calm. In the minute after a cut of 30% it had 2 MB, so a heartbeat had about 3 kB of sections, and the tips in a question took 1.7 kB.
 That was with under one claim a second, of about 1,000 findings. So it is probably masks with holes, at one bit for each finding after the first hole, and debts come first in a claim. It is not shown: 20 simulated seats with a cut have few debts, and their votes had 235 bytes.
-To try: debts in claims of their own while the mesh is late, which would also save many blocks their second count; and masks as runs.
+[Lifts and debts at a claim's front](outages-of-a-large-mesh.md#why-votes-swelled) have since been shown to do that. To try then was: debts in claims of their own while the mesh is late, which would also save many blocks their second count; and masks as runs.
 In that simulation the endorsements of checkpoints were as large as the votes, at about 400 bytes.
 
 ## What failed, and wrong guesses

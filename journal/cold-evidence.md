@@ -1,5 +1,7 @@
 # Where cold evidence lives
 
+*Status: deleted design. Subject: evidence.*
+
 This is the first design. [Packed evidence](packed-evidence.md) has replaced it, and `scripts/pool-cost` is gone.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Starting a whole mesh on too little CPU
 
+*Status: deleted design. Subject: overload.*
+
 ## The problem
 
 210 real nodes on 10 cores never came up, and 40 on 8 cores took 33 s to block. Both are reproduced on 4 cores:

@@ -1,5 +1,7 @@
 # Quiet once blocked, and cold verdicts stay in their cell
 
+*Status: deleted design. Subject: gossip.*
+
 ## The problem
 
 Some 60% of a node's CPU at 3,000 seats followed from hearing 274,000 items a second, and most of those were about prefixes

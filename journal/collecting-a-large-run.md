@@ -1,5 +1,7 @@
 # Collecting and judging a run on many hosts
 
+*Status: stands. Subject: testing.*
+
 ## The problem
 
 [The run of 1,000 nodes](full-size.md#a-thousand-nodes) left 58 MiB of records on 252 hosts. All hosts stayed up while those were copied, one part was lost, and the judge then took six minutes. Two slow hosts set its p99, which the report could not show.

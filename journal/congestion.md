@@ -1,5 +1,7 @@
 # A late mesh signs less often
 
+*Status: stands. Subject: overload.*
+
 ## The problem
 
 Every node pays for each page and heartbeat of every seat. A late author already stretched its pages to 2.25 s, but heartbeats filled the gaps, so the mesh signed as much as ever. Then timeouts added work. [Among 300 and 1,000 real nodes](full-size.md) that ended in a collapse.
@@ -78,7 +80,7 @@ All shared four cores of a crowded machine, at 0.15 core a node. Their speed var
 
 Two of the three chosen runs still had blocks over 10 s, 38 and 8, and all had stale spells. The runs cannot rank the last three rows.
 
-One lift of the last row counted as late at a fresh node, even from the 200. The node had made it in 5 s, and its event was read 5.8 s later. Whether the API's thread or the driver held it is not known.
+One lift of the last row counted as late at a fresh node, even from the 200. The node had made it in 5 s, and its event was read 5.8 s later. Whether the API's thread or the driver held it is not known, but [the API could have](bugs/fresh-while-core-hangs.md).
 
 ## Among 1,000 real nodes the gap itself made the mesh stale
 
@@ -100,7 +102,7 @@ Seats now report the delay, and the timeouts follow that. The gap leaves out the
 | The lower gap | 53 to 94%, 6 to 12 s, 13 to 36% | 5.1; 7.3 and 6.9; 13.9 |
 | **and a report that rises while news waits** | 100%, 1 to 2 s, 0 to 4% | 4.8; 6.9 and 5.3; 13.2 |
 
-The first column has five or six seeds. At 18 signatures a second four of five seeds were always fresh, and one was stale nearly throughout, which is not traced.
+The first column has five or six seeds. At 18 signatures a second four of five seeds were always fresh, and one was stale nearly throughout, which [was a heartbeat beside every page](waiting-on-idle-cores.md#two-faults-of-the-control).
 With the lower gap alone, 22 real nodes took 6.6; 10.4 s, in one run. **The last row has not run on a large mesh.**
 
 ## A node that rested fell behind
@@ -118,7 +120,7 @@ A busy loop shared the node's core, so it had 0.48 of it. One run each:
 | **1 MiB** | 3.7; 6.7 | 25 |
 
 That this is what held the real nodes back is by reading: their host kept no metrics.
-The first run also counted 96 blocks as missing at a node that had turned `fresh`. The rig takes its seats' verdicts for acknowledged though its own view, 20 s late, had not marked them. That explanation was not checked.
+The first run also counted 96 blocks as missing at a node that had turned `fresh`. The rig takes its seats' verdicts for acknowledged though its own view, 20 s late, had not marked them. That explanation [was wrong](bugs/fresh-in-a-late-rig.md).
 
 ## Wrong guesses
 

@@ -1,5 +1,7 @@
 # One age for the console
 
+*Status: stands. Subject: operating.*
+
 **The problem.** Seven loops each polled the node and drew their own part of the page. The word FRESH came from one of them, and spoke for all.
 In Chromium, on 7 real nodes:
 

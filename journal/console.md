@@ -1,5 +1,7 @@
 # A console that the core does not feel
 
+*Status: partly replaced by [console-age](console-age.md). Subject: operating.*
+
 **The problem.** A node may hold 400,000 blocks and know 3,000 reporters, and one thread decides
 everything. A page that shows them must not stop that thread. And a hundred nodes share a machine in our
 benchmarks, so a console that nobody opens must cost nothing.

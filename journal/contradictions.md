@@ -1,5 +1,7 @@
 # Contradictions in the documents
 
+*Status: a check. Subject: documents.*
+
 A model that wrote none of the code listed 28 places where two documents of `32a8cf83` disagreed. Each was settled by the stronger promise where the code can keep it. The check was by reading.
 
 | outcome | subject |

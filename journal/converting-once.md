@@ -1,5 +1,7 @@
 # Converting old folders once
 
+*Status: stands. Subject: upgrades.*
+
 ## The problem
 
 An upgrade was a set of rules in the running protocol: about 2,000 lines, in 53 files of the core. There was a second quorum size, a floor that held in checkpoints with an even hash, first marks on the witnesses' word,

@@ -1,5 +1,7 @@
 # What a node costs after the relay, the spool and sorted runs
 
+*Status: a measurement. Subject: speed.*
+
 All runs are on 32 EPYC cores that ran nothing else, in a virtual machine whose host was shared. Costs are the worst node's in its worst minute, unless they say mean.
 
 ## One node among 3,000

@@ -1,5 +1,7 @@
 # What a node costs among 3,000, and what it could
 
+*Status: stands. Subject: speed.*
+
 ## The problem
 
 A node took 1.5 cores, its own thread had no slack, and [no run of 12 minutes had passed](three-thousand-seats.md#runs). The aims were 0.35 core, 0.8 s, 1.5 GiB and 35 Mbit/s.

@@ -1,5 +1,7 @@
 # Every byte is paid for
 
+*Status: stands. Subject: gossip.*
+
 One guest could stop a node for minutes with an unsigned roster whose keys shared a hash code, stall the
 mesh with one prefix at many ages, or have honest nodes relay and store a page of one item padded to 479 kB.
 Every frame was well formed. The fuzzers looked only for crashes, on inputs of a few kilobytes, and the

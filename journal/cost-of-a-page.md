@@ -1,5 +1,7 @@
 # What a page costs, besides its signature, verdicts and votes
 
+*Status: stands. Subject: speed.*
+
 ## The problem
 
 Among 3,000, the links, the API, the spool, receipts, marks and sweeps took 0.42 core at 4,620 pages a second, and the collector and compilers 0.15 more. The aim was 0.2 at 7,500 pages. **It is missed:** at 4,620 pages they now take 0.35, and the JVM 0.11 with a trained cache. 7,500 pages were not run.

@@ -1,5 +1,7 @@
 # What credibility costs
 
+*Status: stands. Subject: credibility.*
+
 Among 3,000 seats, credibility and late outcomes took 165 mcore and allocated 64 MB/s. The aim was 40.
 
 ## How it was measured

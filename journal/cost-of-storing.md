@@ -1,5 +1,7 @@
 # What it costs to store a page
 
+*Status: partly replaced by [receipts-through-the-relay](receipts-through-the-relay.md). Subject: logs.*
+
 **The problem.** [At 100 real nodes](pages-a-second.md) the third core had twice the second's traffic and five times its disk writes.
 A profile of 16 real nodes gave, of 330 thousandths of a core: 30 to the threads that sync, 18 to repair proving its own disk, 9 to the list of receipts, 8 to the boot marker and 6 to reading each page's neighbour.
 

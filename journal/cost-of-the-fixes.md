@@ -1,6 +1,8 @@
 # What the fixes cost
 
-Each [bug's page](README.md#bugs) has its own cost. This is the sum so far.
+*Status: deleted design. Subject: speed.*
+
+Each [bug's page](bugs/README.md) has its own cost. This is the sum so far.
 
 ## Time and resources
 

@@ -1,5 +1,7 @@
 # What the fixes cost
 
+*Status: a measurement. Subject: speed.*
+
 `./repmesh bench rig --nodes 3000 --warmup 10 --seconds 15 --json` ran three times for each commit, in turn, on 32 idle cores. Every run kept every promise.
 The runs are short, and have one real node with nobody away.
 

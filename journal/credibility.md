@@ -1,5 +1,7 @@
 # Credibility: learning from few confirmers without giving liars a lever
 
+*Status: partly replaced by [certified-debts](certified-debts.md) and [opinions-from-the-set](opinions-from-the-set.md). Subject: credibility.*
+
 **The problem.** Weights must fall within 2 s when a liar is caught, yet seats under 20% must not be
 able to move anyone. Nodes must agree on the weights to about a point of support, though they hear
 logs in different orders and restart. And all of it must fit in 0.05 core and 64 MiB at 3,000 seats.

@@ -1,5 +1,7 @@
 # Cold code on crowded cores
 
+*Status: stands. Subject: speed.*
+
 ## The problem
 
 Twenty nodes on five cores failed posts and turned stale at their first load ([V3](third-core-third-check.md)), though each took only two posts a second.

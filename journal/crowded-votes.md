@@ -1,5 +1,7 @@
 # Votes too full for a watermark
 
+*Status: stands. Subject: blocks.*
+
 ## The problem
 
 [Two runs at 3,000 seats](three-thousand-seats.md#runs) faltered about 710 s in, and stayed stale even after the load had ended. Stack samples were in `ClaimRef.isWithin`, which is slow only for ragged masks.

@@ -1,5 +1,7 @@
 # A model of custody
 
+*Status: deleted design. Subject: logs.*
+
 docs/model.md says what it shows. All figures are from `scripts/model full`, with Spin 6.5.2.
 
 ## Keeping it small

@@ -1,5 +1,7 @@
 # Drafts, seals and finding the end of one's own log
 
+*Status: deleted design. Subject: logs.*
+
 ## The problem
 
 Two sealed pages at one position brand a reporter for good. So an honest node must never seal two,

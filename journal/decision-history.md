@@ -1,5 +1,7 @@
 # A history of decisions
 
+*Status: stands. Subject: operating.*
+
 **The problem.** A minute after a block ended, nothing said that there had been one. Claims are kept for 73 minutes and evidence for 11.
 
 ## What to keep

@@ -1,5 +1,7 @@
 # The decision lane
 
+*Status: deleted design. Subject: blocks.*
+
 ## The problem
 
 In the first design a node's decisions were as late as its evidence. A node that fell behind broke promise 2, which is how the

@@ -1,5 +1,7 @@
 # The disk: archiving by itself, and why there is no erasure code yet
 
+*Status: partly replaced by [retention](retention.md). Subject: disks.*
+
 **The problem.** At 3,000 seats a page has about 59 copies: its author's, 40 witnesses' and 18 keepers'. [A node's vault grew by 12.6 GiB a day](bugs/l6-keepers-that-are-captured.md) on the second core, without the keepers.
 And 59 seats are far fewer than the 599 that may be captured (L6).
 

@@ -1,5 +1,7 @@
 # The disk
 
+*Status: partly replaced by [written-once](written-once.md). Subject: disks.*
+
 ## The problem
 
 Three loads with different needs share one folder (figures are the target's):

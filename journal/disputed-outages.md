@@ -1,5 +1,7 @@
 # Disputed outages
 
+*Status: stands. Subject: time.*
+
 ## The problem
 
 After an outage of all, only the clocks say how long it was. Each rule for choosing among them met a twin that gets the same messages and needs the other answer:

@@ -1,5 +1,7 @@
 # The edge of the threshold
 
+*Status: deleted design. Subject: blocks.*
+
 ## The problem
 
 Weights differ a little between nodes, so at any bar there is a prefix that one node has above it and

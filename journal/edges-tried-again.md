@@ -1,5 +1,7 @@
 # The sensor, the enforcers and the console, tried again
 
+*Status: a check. Subject: sensors.*
+
 A model that wrote none of the code tried new cases of each kind that [the sensor](sensor-real-records.md), [the enforcers](sparing-the-mesh.md) and [the console](console-age.md) had been mended for. All ran on real processes, but the console's, which ran in Chromium against nodes within one JVM.
 
 ## What was wrong

@@ -1,5 +1,7 @@
 # The two ends, tried again
 
+*Status: a check. Subject: sensors.*
+
 **The problem.** The sensor and the enforcers were mended against 20 situations from other tools' bug reports. Would they hold against reports that their authors had not seen?
 A model that wrote none of that code read excerpts of more, and played each through `sense --dry-run`, `sense --listen` or a mesh of three.
 The records and datagrams were written from the reports' descriptions. No vendor's capture was used, and no Suricata or Zeek was run.

@@ -1,5 +1,7 @@
 # Leases, restarts and caps
 
+*Status: stands. Subject: enforcers.*
+
 **The problem.** Four devices with little in common must behave alike through restarts, failures and
 bursts, and none may hold up the core.
 

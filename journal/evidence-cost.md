@@ -1,5 +1,7 @@
 # What the evidence costs, and what a start waits for
 
+*Status: stands. Subject: evidence.*
+
 ## The problem
 
 [Sorted runs](sorted-runs.md) took 650 ns a verdict, which is 290 mcore among 3,000 seats, where the aim is 90. The rig's p99 rose every 30 s. A restarted node took 40 to 50 s to be `fresh`.

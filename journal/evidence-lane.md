@@ -1,5 +1,7 @@
 # The evidence lane: no copy of all news, and giving way
 
+*Status: deleted design. Subject: gossip.*
+
 ## The problem
 
 Every node wrote every page's news to its disk, replayed it at start, and served any pull from it. With the

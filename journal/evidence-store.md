@@ -1,5 +1,7 @@
 # The third core's evidence store
 
+*Status: partly replaced by [sorted-runs](sorted-runs.md). Subject: evidence.*
+
 [Sorted runs](sorted-runs.md) have replaced its chains.
 
 ## The problem

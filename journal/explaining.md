@@ -1,5 +1,7 @@
 # Explaining on the third core
 
+*Status: stands. Subject: operating.*
+
 **The problem.** `why` answered 501 on the third core. Its evidence has each verdict's author, confidence and stamp, but no category and no signature, and is gone after 11 minutes.
 A certificate has only the quorum's time. A block is held for an hour, and all that while it must be explained with its accusers' signed pages, on a wiped node too.
 

@@ -1,5 +1,7 @@
 # Feeds
 
+*Status: stands. Subject: operating.*
+
 **The problem.** A SIEM, MISP and TAXII clients could get nothing but a stream of states, with no reasons.
 
 ## Reasons

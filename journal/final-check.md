@@ -1,5 +1,7 @@
 # The final black-box check
 
+*Status: a check. Subject: the whole design.*
+
 ## The problem
 
 [The third check](third-core-third-check.md) failed 3 of 29 runs, and most directed and operator's scenarios had never run on this core. Nothing in `lab/promises` touched the new features.

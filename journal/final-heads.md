@@ -1,5 +1,7 @@
 # Final heads, proved reads and repair
 
+*Status: partly replaced by [two-ways-to-acknowledge](two-ways-to-acknowledge.md) and [seal-and-handover](seal-and-handover.md). Subject: logs.*
+
 **The problem.** The second core read a log's past by vote. Above 16 seats a read could give a captured key's forgery
 ([C3-silenced](bugs/c3-read-believed-the-author.md)), and above 80 one liar made reads fail (C3). The third core lets the seats agree
 once on a head, and then any one holder proves the rest.

@@ -1,5 +1,7 @@
 # A first check after run keys, congestion control and retention
 
+*Status: a check. Subject: the whole design.*
+
 ## The problem
 
 Signatures, the pace of pages and claims, relays, the evidence's files and the policy had all changed since [the last check](whole-check.md).

@@ -1,5 +1,7 @@
 # Stopping a watched source at first sight
 
+*Status: stands. Subject: sensors.*
+
 **The problem.** A flood at three sites was stopped nowhere, not even at its victims. `local` needs 0.8, and the sensor keeps whatever can be forged at 0.75 or under.
 In `bench spread`, blocks alone let through 92% of an attack that visits 10 sites of 40.
 

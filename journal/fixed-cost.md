@@ -1,5 +1,7 @@
 # The fixed cost of a node
 
+*Status: stands. Subject: speed.*
+
 ## The problem
 
 A node takes about 0.23 core among 12, 30 or 100, so 100 nodes fill 32 cores. We looked at what lies outside the protocol: the API, the links, the beat and the JVM.

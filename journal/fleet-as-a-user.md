@@ -1,5 +1,7 @@
 # The fleet's features, tried as a user
 
+*Status: a check. Subject: operating.*
+
 A model that wrote none of them played a carrier's security engineer. It worked from the unpacked `.deb` and the docs, on the third core, with seven real nodes on one machine, so *f* is 1.
 Two of the four meshes had a verdict life of 40 s, and the others the default. Each case ran once. Fixes were checked on packages of 8193fbe9 and 55d3ceb6.
 

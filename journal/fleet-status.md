@@ -1,5 +1,7 @@
 # The fleet's health, from any node
 
+*Status: stands. Subject: operating.*
+
 **The problem.** Each node showed only itself and whom it heard. To learn which were stale or old took a token for each, and every sensor could die unnoticed: a quiet log looks like a quiet network.
 
 ## Where the facts travel

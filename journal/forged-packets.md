@@ -1,5 +1,7 @@
 # What counts as proof of a handshake, and what may crowd the sensor's queues
 
+*Status: stands. Subject: sensors.*
+
 **The problem.** One nfdump record with SYN, ACK and PSH, from a honeypot's address, gave a verdict of 0.95 and a
 confirmation against any prefix. The reader took a lower port and those flags for a server's half. The tests had
 a forger, but he sent only the client's packets, and a test of the reader asserted the very rule.

@@ -1,5 +1,7 @@
 # Fresh, stale and the time
 
+*Status: deleted design. Subject: blocks.*
+
 ## The problem
 
 A node must know when it is cut off, although liars can relay pages to it, answer its probes and lie

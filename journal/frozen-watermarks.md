@@ -1,5 +1,7 @@
 # Frozen watermarks
 
+*Status: partly replaced by [slow-refill](slow-refill.md). Subject: blocks.*
+
 ## The problem
 
 A seat holds its watermark back while a block that it has found lacks a certificate. A finding ends once the mesh's watermark has passed its life.

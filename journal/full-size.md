@@ -1,5 +1,7 @@
 # Running the third core on many machines
 
+*Status: a measurement. Subject: speed.*
+
 ## Questions, each written before its run
 
 1. **Two small machines.** Do they have the JDK, `ss` and nftables, how do their names resolve, and what does a packet cost there?

@@ -1,5 +1,7 @@
 # Fuzzing
 
+*Status: stands. Subject: testing.*
+
 docs/model.md lists the targets. They are plain classes with no dependency on Jazzer, so the everyday
 suite replays findings without it. Their seeds come from the encoders and from a small mesh's real
 traffic, so they follow a change of format.

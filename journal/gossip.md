@@ -1,5 +1,7 @@
 # Following logs
 
+*Status: deleted design. Subject: gossip.*
+
 ## The problem
 
 Every node needs every log's news once, in order, within tens of milliseconds, although any relay may

@@ -1,5 +1,7 @@
 # What it costs to hear everything
 
+*Status: a measurement. Subject: speed.*
+
 The third core rests on one assumption: a node can take all 450,000 verdicts a second of 3,000 reporters. A throw-away prototype
 did so over TLS on 0.17 core before signatures, in 1.3 GB and 24 Mbit/s. The bar for the real code was 0.3 core. **It took 0.57.**
 In the rig the whole node kept its promises at 300 seats. **At 1,000 and 3,000 it fell behind, and stayed behind.**

@@ -1,5 +1,7 @@
 # Pausing, lifting and promoting blocks
 
+*Status: stands. Subject: policy.*
+
 ## The problem
 
 In a pilot, a bad rule took the blocks from 53 to 3,053 in 15 s. Nothing alerted, and a lift took a command at 21% of the seats.
@@ -44,6 +46,43 @@ With 3,000 seats and 225 verdicts on a prefix, a tally by site took 6 to 7 µs i
 - When one key ended its own pause, a longer pause that had continued it lost its start, and released all that was held back. A removal now breaks the chain only if it came before the next pause.
 - The ring of events kept a state in three bits, and `paused` is the ninth.
 
+## A restart during a pause
+
+A node that started in a pause took an old block for a new one. Its beginning came from the first claim or verdict that was still kept, and those expire after 70 and 10 minutes. An early block began anew with its newest verdict.
+The same cause had a form with no restart: a block that had returned after a lift was dated by its newest quorum, so its first renewal in a pause paused it.
+
+| option | why not |
+|---|---|
+| A renewal's finding states the block's beginning | A new field that every seat must check, and that a restarted seat could not |
+| Keep all claims while a pause lasts | Votes would read the policy, and a day's claims would be kept. It does nothing for `local` or `early` |
+| Always save each block's beginning | Writes all the time, for a rare event |
+| Save the prefixes as the pause begins | A block that ends while the node is down, and begins again, would pass for old |
+| **Save the older blocks during a pause, each with its newest time and its end** | Chosen. A block that is found after a start continues a saved one if it begins before that one's end, and no clear or lift lies between |
+
+The list is beside the key, so it outlives a wipe. It is about 22 bytes a block, in 16 values for each kind. A node that missed the pause's beginning tallies the verdicts from before it.
+
+## A backdated pause
+
+One key could date a pause up to 30 minutes back, and so pause blocks that were in force. A date just before midnight also spent yesterday's minutes today, for 60 in one day.
+An earlier date gains no other minutes: to be in force now, it must cover the pause that it pushes out of the budget.
+
+Now a node refuses such a pause from a client, and each day is charged its part. Peers must still be believed, or a pause that a cut had delayed would hold at some nodes only.
+To date it by its arrival at each node was rejected for the same reason. So a captured seat can still pass one on, which is [a limit](../docs/limits.md#of-a-pause).
+
+## Measured again, at `c43f28a0`
+
+Four real nodes shared two cores of a machine with a load of 90 to 150, with 400,000 prefixes and no enforcer. Each figure is of one run, and all but the pause had a profiler at one node.
+
+| | in force at all, s | CPU of a node, s | of that in the core's thread, s |
+|---|--:|--:|--:|
+| promote | 10.1 | 4.7 | 3.0 |
+| its end | 3.7 | 1.6 | 0.9 |
+| lift | 8.9 | 3.3 | 1.6 |
+| pause, with all of them older | not timed | 2.7 | 2.0 |
+
+Nothing was made faster. The profile is flat: of the promotion, the tally took 0.9 s, the history 0.5 and the new category of each event 0.3. Of the lift, the history took 1.0 s. The rest is lookups in several tables.
+The pause wrote about 9 MB beside the key. A node that was killed in it came back with all 400,000 in force, and 100 newer ones paused.
+
 ## Not shown
 
-The 10 s were missed twice on half a core, and never measured on a whole one. Nothing ran above 8 real nodes or 40 simulated ones, and the simulator's seeds draw no intervention.
+The 10 s were missed three times on half a core, and never measured on a whole one. Nothing ran above 8 real nodes or 40 simulated ones, and the simulator's seeds draw no intervention.

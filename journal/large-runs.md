@@ -1,5 +1,7 @@
 # Large runs of the relayed design
 
+*Status: a measurement. Subject: speed.*
+
 [The earlier runs](full-size.md) were of a design with 2,050 links. At most 2,048 cores and 1,000 core-hours can be had for these.
 
 ## Questions, each written before its run
@@ -12,6 +14,12 @@
 5. **500 nodes on 84 machines.** The causes of run 4's collapse grow with the square of the mesh, and 300 did not show them. Are they cured, at a third of the price of 1,000?
 6. **1,000 nodes on 167 machines, with every outage.** Run 5 passed. Is the collapse cured at 1,000, and with it what failed [there before](full-size.md#a-thousand-nodes): writes after a heal, wiped nodes, a restart of all?
 7. **Run 4 again,** on today's defaults, with pages 400 ms apart. Do 1,000 nodes keep their promises in the burst, and where does the time go now? 3,000 would have 0.5 core each where they need 0.9, and run 6 failed, so they are not started.
+8. **Three small machines, 12 nodes.** Nobody knows how long 3,000 cold nodes take to be `fresh`, so the load's start is now set once they are. Does that sequence work unattended?
+9. **2,000 nodes on 170 machines,** as crowded as 3,000 will be, with pages 1.25 s apart and 20 verdicts/s. The rig gives only a lower bound. What does such a node cost among real peers, does the mesh start, and do slow nodes now block in time? That decides whether 3,000 can run.
+10. **Four small machines.** One bad machine fails any run, and a start costs as much as two minutes. Can several runs follow each other on one cluster, each on the machines that were quickest in a test of 5 s?
+11. **Run 9 again, with its cures and nine nodes to a machine.** Does a mesh of 2,000 keep its promises when it has a third more CPU? What does its node cost when it is not starved, and so what would one of 3,000?
+12. **3,000 nodes on 255 machines,** with pages 1.5 s apart and a lower rate, unless run 11 shows that they would collapse. Do they start, and do they keep their promises in the burst?
+13. **1,000 nodes on the defaults,** on the best 200 of those machines, with outages if the budget holds them. Run 7 failed only at its slowest nodes. Does hearing the votes first cure that?
 
 ## Method
 
@@ -31,6 +39,12 @@ A tenth of the seats collude and are `--selfish`, and a guest joins for every fi
 | 5 | `6f5b2b7a` | 500, 84 | 1.4; 6.5 | 1.2 | 0.33 | kept | 66 |
 | 6 | `c39f9a7f` | 1,000, 167; `outages-and-restart --seconds 360` | 12; 28 | 27 | 0.54 calm, 0.94 at worst | **broken:** 15,289 late blocks, 37 false, 98 late lifts, 4,911 out of date when fresh, 134,112 entries never acknowledged, 3 nodes never `fresh` again | 293 |
 | 7 | `c96d9cdc` | 1,000, 200 | 6.5; 11.4 | 3.1 | 0.61 | **broken:** 176 late blocks and 19 late lifts, none seen at a `fresh` node | 211 |
+| 8 | `4484fb34` | 12, 3; gap 1.25 s, rate 20, 15 s | 2.4; 3.8 | 2.9 | 0.19 | kept | 0.3 |
+| 9 | `8e3b0cac` | 2,000, 170; gap 1.25 s, rate 20 | 37; 52 | 30 | 0.46, all there was | **broken:** 1,271 late blocks, 26 missing, 70 false, 59 late lifts, 3 disagreements, 3 reads that got 503, 113,977 entries never acknowledged | 218 |
+| 10 | `8e3b0cac` | 9, 3 of 4; rate 20, 15 s | 2.1; 3.8 | | | kept, in the second of two runs. The first was not judged | 0.7 |
+| 11 | `7f1aa480` | 2,000, 227 of 255; gap 1.25 s, rate 20 | 5.3; 7.5 | 2.8 | 0.46 | **broken, narrowly:** 3 lifts of the warm-up took over 10 s, at `stale` nodes | 97 to start, 193 |
+| 12 | `7f1aa480` | **3,000,** 250 of 255; gap 1.5 s, rate 10, warm-up 40 s | 32; 44 | 30 | 0.45, all there was | **broken:** 1,255 late blocks, 8 missing, 40 false, 30 late lifts, 100,468 entries never acknowledged | 286 lost, 192 |
+| 13 | | 1,000 on the defaults | | | | **not run:** the budget was gone | |
 
 Counted from the 200, no breach of runs 2 and 4 was at a node that said `fresh`. That count is a lower bound: a node that takes over 3 s to give its status counts as not fresh. [Where run 4's time went](where-the-time-goes.md).
 
@@ -72,6 +86,65 @@ The mesh no longer collapses, and it writes again after the heal. But it does no
 Counted from the 200, no list was out of date when fresh, and the judge named four late blocks at a `fresh` node. In the three that it printed, the node was `stale` when its driver last asked, 2 to 3 s before the time named, and after the load. The driver went on reading events, and the judge took a node that was no longer asked for fresh. The driver now asks to the end. The fourth was not printed.
 
 [The restart's timeline](restart-of-a-thousand.md). The changes that followed this run have not met outages on real machines.
+
+## Run 9: two thousand crowded nodes
+
+**The mesh started, and was tipped over by the first seconds of load.** Most nodes were `fresh` 35 s after their start, and the last at 80 s. From second 15 of the warm-up nearly all were `stale`, until the load ended. Blocks went on, 9 s late at the median node. Counted from the 200, no breach was at a `fresh` node.
+
+| second of the load | -9 | 1 | 11 | 21 | 51 | 101 | 151 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| cores of a node | 0.15 | 0.22 | 0.52 | 0.47 | 0.47 | 0.48 | 0.47 |
+| a host's idle share | 60% | 48% | 2% | 4% | 4% | 5% | 5% |
+| the congested gap, s | 0 | 0 | 4 | 2.3 | 3.0 | 2.2 | 1.25 |
+| the watermark's age, s | 1.8 | 2.4 | 11 | 21 | 15 | 10 | 16 |
+| digests of the membership sent, a second | 5 | 1 | 180 | 78 | 4 | 5 | 5 |
+
+These are from 119 nodes on ten hosts. Nodes ran at a niceness of 3, so that the drivers could start on full machines.
+
+- **Forty guests joined in those seconds,** when a node had signed half a page. Each guest made every node index the roster twice and flood a digest on 160 links. The first pages also met code that was not compiled yet. No profile covers those seconds, so their shares are not known.
+- **A late node cost more than a prompt one.** It heard only 920 items a second, yet took all its 0.46 core. Ticks took 105 mcore, whatever the gap. Late posts took the second path, and their retries 14 answers of 503 a second.
+- **The gap overshot.** Over 1.5 s no mesh is `fresh`, and it swung between 1.25 and 4 s.
+- **One host was last for 97% of the blocks.** It withheld 51% of its CPU, the rest was three times as slow as usual, and its nodes had 0.15 core.
+
+## Run 11: two thousand nodes with room
+
+Run 9 again, with a third more CPU for each node and [the cures](#what-changed-between-runs-9-and-11). The 28 machines that were slowest in a test of 5 s were left out. So it does not show what the cures gain by themselves.
+
+**Every block reached every node within 8.1 s, and every post was acknowledged. The run still failed:** three lifts, from seconds 58 to 62 of the warm-up, took over 10 s at `stale` nodes of one host.
+
+- All were `fresh` 34 s after their start, and half after 23 s.
+- **The first load still made nearly every node `stale`,** around second 20, and a node took 0.63 core then. This time the mesh came back within 10 s.
+- The load is a seventh of the brief's, and the gap three times the default. The stories that the benchmark always tells bring the rate to 25 a second.
+
+## Run 12: three thousand nodes
+
+**3,000 real nodes started and were `fresh`, but did not keep up with the load.** Half were `fresh` after 39 s, and all but ten by 72 s, when the load's start was set. From second 20 of the load every honest node said `stale`, until it ended. Blocks went on: 11 s at the median node, and 32 s at the last. Counted from the 200, no breach was at a `fresh` node, and the audit of the logs found no fault. The missing and false blocks are all of prefixes that are soon lifted, which a late node skips or shows too late.
+
+| second of the load | -5 | 5 | 15 | 25 | 45 | 85 | 105 | 135 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| cores of a node | 0.16 | 0.34 | 0.47 | 0.44 | 0.42 | 0.42 | 0.43 | 0.44 |
+| a host's idle share | 60% | 28% | 4% | 5% | 6% | 7% | 6% | 6% |
+| the congested gap, s | 0 | 1.5 | 4 | 2.6 | 2.6 | 1.9 | 1.5 | 1.5 |
+| the watermark's age, s | 2.0 | 5.6 | 15 | 25 | 32 | 19 | 13 | 4.9 |
+| links | 195 | 234 | 272 | 284 | 253 | 249 | 247 | 217 |
+
+These are from the nodes of ten hosts. The load ends at second 102, and the rate comes to 18 a second.
+
+**The cause is CPU.** A node had 0.45 core. Run 11's node took that much for 1,580 items a second, and 3,000 seats sign 2,000 at the longest gap that can stay `fresh`. So I expected it to be a fifth short, and started it to learn whether a late mesh now levels off or collapses. It does not collapse as run 4 did, but it breaks promise 2 everywhere. [Where its time went](where-the-time-goes.md#two-and-three-thousand-nodes-7f1aa480).
+
+**I lost 286 core-hours, and run 13 with them.** The first try needed all 255 machines, and they never all reported that they were ready. Why is not known. My script then waited for eight minutes, where it should have given up in seconds. What was left held only one run, with a warm-up of 40 s in place of 100. So its timed minute has more cold code than run 11's.
+
+**No outage was played above one machine after run 6,** and no run of this code on the defaults had over 100 nodes.
+
+## What changed between runs 9 and 11
+
+| cause | cure | shown by itself |
+|---|---|---|
+| Each guest made every node index the roster twice, and flood a digest | `2cfba053` | No. Among 3,000 with 60 guests a node still sent 142 digests a second, for 10 s |
+| A ballot recounted every seat twice a tick | `153501e7` | It was 15 mcore in run 9's profile |
+| Ticks cost the same however late a node was | [Rests between chores](cost-among-3000.md), and [a late node's turn](votes-first.md) | No. Ticks took 62 mcore in run 12, and 105 in run 9 |
+| A late node signed a heartbeat beside each page | `a6c05fa4` | In simulation |
+| Links were closed and dialled again | [Keeping them](outages-of-a-large-mesh.md) | No |
 
 ## A hundred nodes on one machine
 

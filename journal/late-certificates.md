@@ -1,5 +1,7 @@
 # Late and partial certificates
 
+*Status: stands. Subject: blocks.*
+
 The words are those of [the protocol](../docs/protocol.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # When the whole mesh is late
 
+*Status: deleted design. Subject: overload.*
+
 ## The problem
 
 The second core's first run on real machines collapsed. 330 nodes on 20 machines went `stale` 12 s into the warm-up, at a fifth of the load, and never came back.

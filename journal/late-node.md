@@ -1,5 +1,7 @@
 # A late node reads before it asks
 
+*Status: stands. Subject: overload.*
+
 ## The problem
 
 [In the rig](hearing-everything.md#a-slow-node-makes-itself-more-work) a node that fell behind never caught up. Links take turns, so a partner's

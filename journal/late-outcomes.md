@@ -1,5 +1,7 @@
 # Outcomes that come late
 
+*Status: stands. Subject: credibility.*
+
 ## The problem
 
 On nine real nodes a seat made 60 false accusations, five nodes confirmed them benign 12 minutes later, and its credibility stayed 1.00. Evidence lasts 11 minutes, and a desk is not a quorum.

@@ -1,5 +1,7 @@
 # Versions side by side
 
+*Status: stands. Subject: upgrades.*
+
 **The problem.** In the second core, going from protocol 16 to 17 one node at a time stopped all acknowledgements and blocks. The third was written to skip what it does not know, but no build had ever differed from another.
 
 | way to show it | lack |

@@ -1,5 +1,7 @@
 # The launcher: nothing left behind, and nothing else touched
 
+*Status: stands. Subject: testing.*
+
 **The problem.** Tests, benchmarks and the demo start meshes side by side on one machine, kill their
 nodes, and are themselves killed. The first three choices below were made by reasoning, and the
 options that lost were not built.

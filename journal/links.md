@@ -1,5 +1,7 @@
 # Links: dialling, silence and hostile peers
 
+*Status: stands. Subject: gossip.*
+
 The core wants `send(peer, message)`, and nothing about sockets. All figures here are single runs on
 a shared 32-core machine with a load average of 190 to 260, so the times are pessimistic.
 

@@ -1,5 +1,7 @@
 # When clears end a local decision
 
+*Status: stands. Subject: blocks.*
+
 **The problem.** After a lift, each node whose own sensor had accused the prefix fell back to `local` and went on
 dropping its packets for up to ten minutes. No list showed it. The test with real nftables had an enforcing node that
 reported nothing itself, and the simulator's checks look only at `block`.

@@ -1,5 +1,7 @@
 # A block is `local` until it is certified
 
+*Status: partly replaced by [only-certificates-block](only-certificates-block.md). Subject: blocks.*
+
 ## The problem
 
 A node must enforce a block as soon as its own tally reaches 21%. But a liar can give the deciding vote to one node and then fork, sink or be retired.

@@ -1,5 +1,7 @@
 # Trying to lose an entry after the relay, the spool and the long tail
 
+*Status: a check. Subject: logs.*
+
 Receipts had begun to return through relays, holders to keep a page where it was spooled, and authors to sign a long tail in a cut.
 A model that wrote none of that code tried for half an hour, on real processes at `6514bbb5`, to make the mesh lose, alter or double an acknowledged entry. **It found no such fault, and no wrong read.**
 All runs shared four cores that were mostly full, so the times say little. Each scene ran once, and `relays` held again at `fa20ff96`.

@@ -1,5 +1,7 @@
 # A long record on default settings
 
+*Status: a check. Subject: the whole design.*
+
 A model that wrote none of the code recorded every request and answer at `497b4549`. It extended the load and checker of `lab/cases/record` to 112 rules, which touch 112 of the 229 promises that were listed then.
 
 | seats | load | life, hold | entries | 200s |

@@ -1,5 +1,7 @@
 # Requests that take long
 
+*Status: stands. Subject: operating.*
+
 The core has one thread, and so has the API. Testers stopped the first for 146 s with one listing, kept a sensor out for 100 s with readers who had left, and stopped the second for 20 s with TAXII filters.
 
 ## The rule

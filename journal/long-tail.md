@@ -1,5 +1,7 @@
 # A long tail: pages flow whether or not they can be acknowledged
 
+*Status: stands. Subject: logs.*
+
 **The problem.** An author stopped after four unstored pages. In an even cut nobody can store a page, so after some seconds neither half pooled anything: three of a half's six nodes accused an attacker, and the other three did not drop it.
 The sensor stopped too. It read no further once 50,000 verdicts were unacknowledged, which takes under six minutes at its usual rate.
 

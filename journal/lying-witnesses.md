@@ -1,5 +1,7 @@
 # When a log's witnesses lie
 
+*Status: deleted design. Subject: logs.*
+
 Above 16 seats a log has few witnesses, everyone knows who they are, and liars can choose to be them. Two rules still took their word.
 
 ## A hidden page

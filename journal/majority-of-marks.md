@@ -1,5 +1,7 @@
 # Acknowledging on a majority of marks
 
+*Status: replaced by [acknowledging-on-w](acknowledging-on-w.md). Subject: logs.*
+
 **The problem.** Above 32 seats a page was acknowledged on f + 3 seats in most cells: 13 of 40. Ends, starts and final heads were counted as if it took a majority.
 That gave [T4, T6 and T7](third-core-stolen-keys.md), and the rule that a start needs its witnesses let seven liars stop one ([S3](third-core-simulator.md)).
 

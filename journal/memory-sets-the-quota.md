@@ -1,5 +1,7 @@
 # The memory sets the quota
 
+*Status: stands. Subject: evidence.*
+
 ## The problem
 
 The quota was a million entries a second for the whole mesh, whatever its machines were. Among 100 seats, 19 liars could so write 9.8 GB of evidence, and the manual asked for nodes of 1 GiB.

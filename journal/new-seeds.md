@@ -1,5 +1,7 @@
 # New seeds
 
+*Status: a check. Subject: the whole design.*
+
 ## The problem
 
 [The earlier sweeps](third-core-sweeps.md) left three seeds failing, and had met a new kind of failure about every 200 seeds. The aim was 10,000 new seeds that pass.

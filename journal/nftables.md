@@ -1,5 +1,7 @@
 # Getting a block into nftables
 
+*Status: stands. Subject: enforcers.*
+
 **The problem.** A block must become a dropped packet within 100 ms at p99, with 400,000 prefixes
 loaded, at up to 700 new blocks a second, on a node that has half a core for everything.
 

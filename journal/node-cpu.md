@@ -1,5 +1,7 @@
 # Where a node's CPU goes
 
+*Status: deleted design. Subject: speed.*
+
 ## The problem
 
 A node at 3,000 seats should take 0.35 core. **It takes 0.6 in its second minute, and 0.7 once its evidence is full.**

@@ -1,5 +1,7 @@
 # Starting a hundred JVMs on one machine
 
+*Status: partly replaced by [cost-of-a-page](cost-of-a-page.md). Subject: speed.*
+
 **The problem.** A node took 4.2 s of CPU to turn fresh, and 114 MiB of private memory. Tests and
 benchmarks start up to a hundred at once.
 

@@ -1,5 +1,7 @@
 # The old bugs on the third core
 
+*Status: a check. Subject: the whole design.*
+
 ## The problem
 
 The bug pages are the best list of attacks that there is, and most of their tests drove whole second cores in the simulated world. Deleting that core would have deleted them.

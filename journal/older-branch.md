@@ -1,5 +1,7 @@
 # Letting the older branch of a split log win: built, and taken out
 
+*Status: rejected. Subject: logs.*
+
 **The problem.** The fewest seats acknowledge a page. A thief then gives another with its number to the seats that missed it. `lab/promises/check.py stolen-after-a-cut` showed the result: [503s for good](bugs/split-unreadable.md), and [the forgery in local reads](bugs/local-forgery.md).
 
 ## Options

@@ -1,5 +1,7 @@
 # Deleting the second core
 
+*Status: stands. Subject: the whole design.*
+
 ## The problem
 
 With two cores, every part that met one had two sides: three interfaces with a choice behind them in the node, two programs in the simulator, two sets of seats in the rig, and two judges in the checker.

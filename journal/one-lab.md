@@ -1,5 +1,7 @@
 # One lab, and why it still has three judges
 
+*Status: stands. Subject: testing.*
+
 ## The problem
 
 The lab has 35,000 lines, more than the core. The aim was one workload, one history and one judge, with the Python checker apart. **That aim is not met.**

@@ -1,5 +1,7 @@
 # A hundred nodes on one machine
 
+*Status: deleted design. Subject: speed.*
+
 A node cost 0.29 core, so 100 filled 32 cores, and blocks waited for whichever node was behind. Figures
 are from real processes on 32-core virtual machines, **one run each** unless more are shown. Their hosts were busy at times.
 

@@ -1,5 +1,7 @@
 # One page of rules for acknowledging, freshness and changes of roster
 
+*Status: stands. Subject: the whole design.*
+
 **The problem.** Three causes of losses and wrong answers met in the checkpoint: an acknowledged page could look like a forgery, `fresh` did not cover all that was acknowledged, and a roster took effect without the old one. Each cure leans on the others' quorums, so they were drafted together, by reasoning alone. Each part was then modelled, and [a reader attacked the page](attacking-the-rules.md).
 
 **What held it together.** Every acknowledged page has at least W receipts under one roster. Freshness and the handover rest on nothing else, so the three could be built side by side, whichever way of acknowledging won.

@@ -1,5 +1,7 @@
 # One profile, and small meshes that work as large ones do
 
+*Status: deleted design. Subject: testing.*
+
 **The problem.** The simulator drew at most 100 seats, and 88% of its meshes had under 13. Sampling begins above 129 seats and holding
 back at 200, and up to 32 nodes compare all their blocks every 4 s, which mends whatever else goes wrong. So 10,000 passing seeds said little
 of what a mesh of 3,000 runs. All figures here are simulated.

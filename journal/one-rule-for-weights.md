@@ -1,5 +1,7 @@
 # One rule for weights
 
+*Status: stands. Subject: credibility.*
+
 ## The problem
 
 Eight bugs had one root: several ledgers scored the same verdict, each by its own rules, and each in the order in which it heard things. Calendar minutes decided what was netted and what was shared.

@@ -1,5 +1,7 @@
 # Only a certificate makes `block`
 
+*Status: stands. Subject: blocks.*
+
 ## The problem
 
 A node called a quorum `block` after 7 s without a certificate, and showed a queued renewal's end as `until`. Both read as promises, so it had to defend them against forks, debts, rosters and restarts.

@@ -1,5 +1,7 @@
 # Opening the second core's data
 
+*Status: partly replaced by [converting-once](converting-once.md). Subject: upgrades.*
+
 The rules that this page puts into the running mesh have since given way to [a conversion](converting-once.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # Opinions follow from the set, and no table forgets a lie
 
+*Status: stands. Subject: credibility.*
+
 ## The order
 
 An opinion was a running count for each pair of seats, and only [its cap](opinions-stay.md) followed from the set of confirmations. So two nodes could hold different debts for good.

@@ -1,5 +1,7 @@
 # Opinions stay, under a cap that liars cannot fill
 
+*Status: partly replaced by [opinions-from-the-set](opinions-from-the-set.md). Subject: credibility.*
+
 ## The problem
 
 Opinions score a seat from confirmations that make no quorum. They are about 1,000 lines and 0.08 core among 3,000 seats, and [depend on the order of hearing](bugs/order-still-matters.md). So the question was whether to delete them.

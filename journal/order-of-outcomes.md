@@ -1,5 +1,7 @@
 # An honest seat's weight must not hang on the order of its outcomes
 
+*Status: partly replaced by [opinions-from-the-set](opinions-from-the-set.md). Subject: credibility.*
+
 ## The problem
 
 [On real nodes](fleet-as-a-user.md) a seat with 1,000 right verdicts and 30 wrong ones fell to 0.24 if the mistakes were confirmed 12 minutes late (late-errors-alone), and to 0.56 if they were only confirmed last (mistakes-last).

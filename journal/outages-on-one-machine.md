@@ -1,5 +1,7 @@
 # The outages again, on one machine
 
+*Status: a measurement. Subject: overload.*
+
 [The runs of 300 and 1,000 nodes](full-size.md) needed many machines, and have not been repeated. These are what eight cores of one machine allow, at `e3560c41`, one run each.
 Other work used the same cores, at a load of 115 to 200 on the machine's 32. Only the rig's runs had a higher priority.
 

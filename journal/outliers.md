@@ -1,5 +1,7 @@
 # Finding the seats that behave unlike the rest
 
+*Status: stands. Subject: operating.*
+
 ## The problem
 
 In a pilot, a captured seat smeared 5,000 prefixes and cleared a certified attacker. It moved nothing, but stayed "in full credit", since weight falls only when others confirm.

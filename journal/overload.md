@@ -1,5 +1,7 @@
 # A busy mesh must not make itself busier
 
+*Status: deleted design. Subject: overload.*
+
 ## The problem
 
 The first runs of 100 nodes on 32 cores did not merely slow down. They collapsed, to a median of 48 s,

@@ -1,5 +1,7 @@
 # The installed package and its upgrades, tried as a user
 
+*Status: a check. Subject: operating.*
+
 A second model that wrote none of the product repeated [the first trial](fleet-as-a-user.md), mostly for what that had left out. It installed the package with `dpkg -i`, and set up seven nodes by hand from the manual, so f is 1.
 They ran as root in one network namespace, on ten crowded cores. Each case ran once. The package was of `d4735243`, and for late outcomes of `b403ecb4`.
 To play a reboot, the tester read in the source where the boot marker is.

@@ -1,5 +1,7 @@
 # The package, tokens and TLS
 
+*Status: stands. Subject: operating.*
+
 A node had to be built from a clone, ran as whoever started it, and had one kind of token, sent in the
 clear. Nothing here was chosen by a benchmark, and the alternatives were not built.
 

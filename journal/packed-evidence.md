@@ -1,5 +1,7 @@
 # Evidence packed in memory
 
+*Status: deleted design. Subject: evidence.*
+
 ## The problem
 
 [Evidence on the disk](cold-evidence.md) bounded a node's memory, at the price of 36% of its CPU, 11 MB/s of writes and

@@ -1,5 +1,7 @@
 # Finding a prefix's pages
 
+*Status: stands. Subject: disks.*
+
 **The problem.** Late outcomes and questions about the past need the pages that name a prefix. At 3,000 seats and 150 verdicts a second, a witness of 40 logs stores 5.3 million pages a day.
 
 Only the last option was built. The figures in this table are arithmetic.

@@ -1,5 +1,7 @@
 # A page key that is quick to check
 
+*Status: stands. Subject: gossip.*
+
 ## The problem
 
 Among 3,000 seats a node checked 4,600 Ed25519 signatures a second. That was its largest single cost: 0.16 core on a quiet host, and 0.36 on a crowded one. Blocks within a second need pages 400 ms apart, which is 7,500 a second.

@@ -1,5 +1,7 @@
 # How many pages a mesh signs
 
+*Status: partly replaced by [claims-in-flight](claims-in-flight.md) and [congestion](congestion.md). Subject: speed.*
+
 ## The problem
 
 Every node checks and marks every page, and its holders sync it. A reporter signed one each 12 √N ms, which is 830 a second in a mesh of 100.

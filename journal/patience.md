@@ -1,5 +1,7 @@
 # Which verdicts hurry, and for how long they wait
 
+*Status: deleted design. Subject: gossip.*
+
 ## The problem
 
 At 3,000 seats the rig's p99 was 845 ms, though a plain fixed pace with the same number of pages had

@@ -1,5 +1,7 @@
 # Pauses, and the choice of collector
 
+*Status: stands. Subject: speed.*
+
 ## The problem
 
 A block is timed at the last node. At 3,000 seats the serial collector stopped a node for 12 ms four times

@@ -1,5 +1,7 @@
 # A mark binds a seat only once it is pledged
 
+*Status: stands. Subject: logs.*
+
 **The problem.** Two faults made acknowledged entries unreadable for good, where the second core had read them.
 
 - **P4-long-cut.** Seven of 16 seats, cut off for 20 s, marked a thief's page in place of one that the other nine had stored. Neither could turn final.

@@ -1,5 +1,7 @@
 # The policy, tried by someone who did not write it
 
+*Status: a check. Subject: policy.*
+
 ## What was run
 
 Seven real nodes of the third core, from a checkout, by `docs/policy.md`. Each case ran once, on cores that were far too busy to time anything.

@@ -1,5 +1,7 @@
 # Replacing a policy key
 
+*Status: stands. Subject: policy.*
+
 ## The problem
 
 A roster that takes a key away voids every earlier change, and `policy renew` signed the entries again as new changes. One date served two ends: to pass the floor, and to order changes.

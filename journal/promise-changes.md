@@ -1,5 +1,7 @@
 # How the list of promises changed
 
+*Status: stands. Subject: documents.*
+
 [The list](../docs/promise-list.md) was frozen at `237feff`, with each item's source, and later amended by the table below. The amendments are now folded into their items. `git show 95dbc3a7:docs/promise-list.md` has it unfolded.
 
 ## Changes

@@ -1,5 +1,7 @@
 # Public holders, and an exact count of marks
 
+*Status: partly replaced by [receipts-through-the-relay](receipts-through-the-relay.md). Subject: logs.*
+
 At 3,000 seats a page was acknowledged on about 59 disks and 180 marks, and 599 seats may lie. Both rested on a private draw, which any reader can uncover: [L6](bugs/l6-keepers-that-are-captured.md) and [sample-ack](bugs/sample-ack.md).
 If at most f seats hold a page, the attacker takes just those. So three honest copies take f + 3 seats, and nothing cheaper exists.
 

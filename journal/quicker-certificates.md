@@ -1,5 +1,7 @@
 # Quicker and cheaper certificates
 
+*Status: stands. Subject: blocks.*
+
 ## The problem
 
 Among 100 seats a block took 0.94 s at the median and 1.6 s at the p99 on free cores, of which tallying was 1 ms. The rest was timers: the gap between pages, twice, the turn, and the core's rests.
@@ -70,6 +72,23 @@ With the changes up to `747cde5d`, 4 of seeds 1100201 to 1100300 failed. Before,
 | 1100224, 1100276 | Not traced: among three seats, a roster or freshness took too long, as in two of the earlier seeds |
 
 Later, `simulate --scenario weightless-liars --nodes 11 --seeds 1..6` failed seeds 5 and 6, at `0c61cda8` too: a node was still `stale` 17 s after the heal. Those are the seeds in which 5 of 11 seats fork and are retired. A closing takes 7, and the liars sign none, so by [the rules](../docs/protocol/rosters.md#force) only a forced roster goes on. The scenario was older than that rule. Its operator now forces the roster in just that case, and seeds 1 to 8 pass.
+
+A later sweep of about 700 seeds, from 4801000 and 4805000, failed seven:
+
+| seed | what happened |
+|---|---|
+| 4801365, 4805039 | [A stale node enforced a lifted block](bugs/closing-revives-lifted-block.md). Fixed |
+| 4801535, 4801548 | [Rosters in a row](bugs/rosters-in-a-row.md). Fixed |
+| 4801125, 4801595 | Among three seats, one had a new key and another had lost power. The second cannot tell that from a rollback, and its status asks for `repmesh recover`, which the simulator's operator does not run. By reading the traces |
+| 4801583 | The judge. The node had missed a change, and liars had since taken two of its seven seats, which is [a limit](../docs/limits.md). With one honest verdict they were 24% of that roster. The judge counts only f of them |
+
+### A fork stalls a forced roster
+
+At `7f1aa480` seeds 6, 15, 16, 23 and 24 of `weightless-liars` among 11 fail, with a node still `stale`. Only seed 6 is traced. The forced roster has six seats, so its closing takes five. Four of them have marked one branch of a retired key's fork, and two the other.
+
+`ClosingRows.propose` closes the log of a key that is given up at the maker's own mark. It returns before the last resort for a split log, which ends it ahead of the fork. A seat objects to a head that is off its own chain. So every proposal has two objections or four, where one is allowed. It was the same after 29 s, and no later rule changes that.
+
+As a trial, we let such a log take that last resort too. Seed 6 then passes. That is not in the code: it came too late for the model and the last check, and nobody has shown that it keeps every acknowledged page that the survivors hold.
 
 ## Wrong guesses
 

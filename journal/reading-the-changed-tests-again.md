@@ -1,5 +1,7 @@
 # Reading the changed tests again
 
+*Status: a check. Subject: testing.*
+
 **Problem.** A fault test may be replaced only by one as strict. A model that wrote none of the changes read those from `cc1d6dde` to `7880fe6c`, so every verdict here is model-labelled.
 It read the changed tests, cases, judges, liars and planted bugs. It did not read the rig's code, nor the Promela models beyond their lists of checks.
 

@@ -1,5 +1,7 @@
 # Reading the changed tests and limits
 
+*Status: a check. Subject: testing.*
+
 **Problem.** The changes since `44783acd` altered decided rules, and with them over 200 files of tests and judges. A fault test may be replaced only by one as strict.
 A model that wrote none of it read the differences. It did not read the Promela and Python models, nor the sensor's tests, beyond their lists of cases.
 

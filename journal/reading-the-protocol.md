@@ -1,5 +1,7 @@
 # Changing a rule from the protocol's page alone
 
+*Status: a check. Subject: documents.*
+
 Is [the protocol's page](../docs/protocol.md) enough for a newcomer? The reader was a model that had written none of the project, and had read nothing else of it. It read the page at `2e762c6a`, and asked nobody.
 
 ## Its explanation, as first written

@@ -1,5 +1,7 @@
 # Reading the tests a third time
 
+*Status: a check. Subject: testing.*
+
 **Problem.** A fault test may be replaced only by one as strict. A model that wrote none of the changes read those from `229d5bd3` to `51db0d3c`, so every verdict here is model-labelled.
 It read the changed tests, judges, liars, rig, limits and switches. It ran no test, and did not read the code behind the tables of time. This page says what it found, and not what has been mended since.
 

@@ -1,5 +1,7 @@
 # Receipts through the relay
 
+*Status: stands. Subject: logs.*
+
 **The problem.** At 3,000 seats an author sent each page to 677 holders, and took its receipts over a link to nearly every seat. To bear that, pages were 1.3 s apart. Yet every seat heard every page anyway.
 
 **The result.** [The route](../docs/protocol/route.md) meets the goal for links, and misses the one for time: a post takes 1.2 s at p99, and not 1 s.

@@ -1,5 +1,7 @@
 # Whom a starting node waits for
 
+*Status: deleted design. Subject: logs.*
+
 ## The problem
 
 An island of 7 in 20 acknowledged an entry. Its author was wiped, started on the other side, and waited, since its disk was

@@ -1,5 +1,7 @@
 # Refused confirmations
 
+*Status: deleted design. Subject: logs.*
+
 ## The problem
 
 A confirmation was posted just after a cut, drafted, and answered "not durable". Its retry, 30 s on, was refused with "Nothing

@@ -1,5 +1,7 @@
 # Refusing posts before dropping verdicts
 
+*Status: stands. Subject: evidence.*
+
 ## The problem
 
 **evidence-fills.** The stated memory M holds a flood by f liars, and 150 verdicts a second from the other seats. But every seat has the quota of a liar. If most used it, nodes dropped verdicts that had been acknowledged, and a block that needed one never came.
@@ -33,6 +35,8 @@ Let a flood of f seats take F, and the usual load U, with M under 2F + U. Take a
 
 So a mesh either has room for two floods, which halves the quota or doubles the memory, or lets one of the two happen. It lets the second happen, marks it, and protects each seat's equal part.
 A cut is the same case: each side admits by what it hears, and the heal adds them up. To charge every silent seat its quota would hold a mesh that has lost a site to the lowest rate.
+
+The block that needed a dropped verdict now comes by [a recount](recount.md).
 
 ## A wrong guess
 

@@ -1,5 +1,7 @@
 # Repair, and knowing when it is done
 
+*Status: deleted design. Subject: logs.*
+
 ## The problem
 
 An operator who replaced the disks of five nodes one by one, as the runbook said, lost 1,180,000 of 2,005,000

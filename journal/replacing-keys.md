@@ -1,5 +1,7 @@
 # Replacing enrolment keys, and one word for all disks
 
+*Status: stands. Subject: rosters.*
+
 ## The problem
 
 The mesh's id is the hash of its charter, which lists the enrolment keys. So when a key holder left, the only remedy was a new mesh, without its logs and records.

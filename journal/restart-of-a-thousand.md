@@ -1,5 +1,7 @@
 # A restart of 1,000 nodes
 
+*Status: stands. Subject: overload.*
+
 ## The problem
 
 1,000 real nodes at `c39f9a7f`, six to a machine of 8 cores, were all killed under load and started 5 s later. The first was `fresh` after 89 s, and most after 92. The aim is 20.
@@ -49,3 +51,21 @@ The last two changes cost 1.4 s where the CPU is enough. A lone node that must a
 - The replay waits for the time, and the refill for the replay and the history. [The evidence's page](evidence-cost.md#a-start) has ideas.
 - One signature could answer all the probes of a tick. That changes a message.
 - 100 messages a second were dropped from second 35 to 65, and up to 11 dials a second failed. The closing of the surplus links is a guess at why.
+
+## A burst of questions cannot work among 3,000
+
+By the metrics above an answer costs a cold mesh about 1 ms in all. So a round among 3,000 takes each node 3 s of CPU, and over 10 s on a crowded machine. It was sent in one tick, and an answer counts within 2 s.
+The putting off of rounds did not help there: it went by the frames that wait, and urgent frames, as these are, do not show in that backlog.
+
+| now | why |
+|---|---|
+| A round goes 64 seats a tick, within a window of 128 to 512 open questions | The wait for an answer is bounded by the window, and not by the mesh |
+| It goes cell by cell, and ends once the time is known | Questions share packets. Nodes used to go on asking for up to 10 s |
+| Walks grow only by what they bring beyond the cells | A walk of eight hops finds a third of 3,000 seats, and each answer added four walks |
+| A node without a proof asks a random seat once in 2 s, after its first 2 s | It dialled one in every tick: 19 links a second in the first start of those 1,000 |
+| A large mesh asks one peer a tick for its roster and proof, not four | Each of the 1,000 was sent some 26 copies of 110 kB |
+
+The real `MeshClock` of 1,000 seats ran in a throwaway model, at five times these costs: 0.07 ms a frame each way, 0.15 a signature, 0.3 a check and 3 a handshake. One run each.
+Before, no node knew the time at second 28, after 9,700 signed answers sent or relayed. With `3aa6fa24`, 95% knew it at second 14, after 3,500. The changes were not measured apart, and a model of 3,000 did not fit in memory.
+
+**On real machines,** 2,000 nodes with half a core each had the time 15 to 30 s after their first start, and were `fresh` after 35 to 80 s.

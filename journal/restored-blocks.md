@@ -1,5 +1,7 @@
 # Blocks from the disk
 
+*Status: deleted design. Subject: blocks.*
+
 ## The problem
 
 A replay on real processes reported one block lifted with no quorum of clears, during a rolling restart and after honest

@@ -1,5 +1,7 @@
 # Retention: deleting old entries without anyone's word
 
+*Status: partly replaced by [counted-time](counted-time.md). Subject: disks.*
+
 **The problem.** A trial as a new user ended on this: a carrier must be able to delete old addresses, and nothing could ever be deleted. Archiving only moves pages, at each operator's whim, and a read of them is a 503 that looks like a loss.
 
 [The rules](../docs/protocol/logs.md#expiry) are three. This page says why they are those.

@@ -1,5 +1,7 @@
 # Retries: nothing is restated, and a new key asks the old log's holders
 
+*Status: stands. Subject: logs.*
+
 **The problem.** Five wrong answers had two causes.
 
 - The node decided for its client whether an old request should count anew. That took a saved record of what each client had been told, which no node can keep exactly: an answer just before a crash passed for none, and the retry then made a block ([wipe-restates-acknowledged](bugs/wipe-restates-acknowledged.md)). With the record lost, an unanswered one never counted.

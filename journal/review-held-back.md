@@ -1,5 +1,7 @@
 # A review of the fixes to held-back verdicts
 
+*Status: deleted design. Subject: testing.*
+
 By someone who wrote none of them. All was run in one engine or in the simulator, and nothing on real processes.
 
 ## Changed tests

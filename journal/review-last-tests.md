@@ -1,5 +1,7 @@
 # A review of the last changed tests
 
+*Status: deleted design. Subject: testing.*
+
 By an independent reviewer, who wrote none of the code. It covers each changed test from `9704369d` to `a8148b24`, by reading, and four files from the hours before.
 New tests were only skimmed. The planted bugs are in [promises.md](second-core/promises.md#the-simulator-can-fail).
 

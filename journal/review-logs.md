@@ -1,5 +1,7 @@
 # Review of the fixes to promise 1
 
+*Status: deleted design. Subject: testing.*
+
 By someone who wrote none of them. All of it ran in the simulator or was read; none on real nodes.
 
 ## Changed tests

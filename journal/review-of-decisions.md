@@ -1,5 +1,7 @@
 # A review of the decisions
 
+*Status: a check. Subject: blocks.*
+
 A model that wrote none of it read all of `certification`, `decision`, `evidence`, `credibility`, `membership`, `time` and `outcome`, and tried to steer or stop the mesh with under 20% of the keys.
 All tests ran on simulated time, with one seed each. Each case below failed before its cure. None of the cures was swept or measured under load in this review.
 

@@ -1,5 +1,7 @@
 # A review of the logs
 
+*Status: a check. Subject: logs.*
+
 Every user's data is about to be upgraded into this core. A model that wrote none of it read all of `replication`, `log` and `legacy`, the node's `store`, and the files beside the key.
 It tried to lose or alter an acknowledged entry, repeat a number, log a retry twice, end a read early, or stop a key's writes.
 Each fault below was guessed from the code and then played, with one seed: on simulated time, or for the store on real files. Nothing ran on real processes.

@@ -1,5 +1,7 @@
 # A review of the last rules
 
+*Status: a check. Subject: the whole design.*
+
 Many rules were added within an hour, each for one failing seed or run. A model that wrote none of them read every change to the core since 95dbc3a7, and those to the node's network, API and store, and tried to break a promise with each.
 The renames in the node's `config` and `enforce` were not read. All tests ran on simulated time, with one seed each. A flood is modelled as frames that always wait; whether a real peer can keep that up was not tried.
 

@@ -1,5 +1,7 @@
 # Review: sensors, enforcers, the commands, and some fixes of the core
 
+*Status: deleted design. Subject: testing.*
+
 By someone who wrote none of these fixes.
 
 ## Attacks

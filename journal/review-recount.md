@@ -1,5 +1,7 @@
 # Review: recounts, and times that go back
 
+*Status: deleted design. Subject: testing.*
+
 By someone who wrote none of it. All runs are simulated, at 16 seats or fewer, unless they say otherwise.
 
 ## What broke

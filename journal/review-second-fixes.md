@@ -1,5 +1,7 @@
 # Review of the second fixes
 
+*Status: deleted design. Subject: testing.*
+
 By someone who wrote none of them, in a short time. Only the late notices were attacked with tests. All else was only read, and no seed or real node was run.
 
 ## Attacks

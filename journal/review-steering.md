@@ -1,5 +1,7 @@
 # Review: notices, the lane and catching up
 
+*Status: deleted design. Subject: testing.*
+
 The fixes of D1 to D4, D7 to D9, D11, D12 and L18 were read and attacked by someone who had not written them. D6, D10, D15 and D16 were not attacked.
 
 | attack | result |

@@ -1,5 +1,7 @@
 # Review of the fixes that the second reviews led to
 
+*Status: deleted design. Subject: testing.*
+
 By someone who wrote none of them. All runs are simulated, or tests of one class. The fixes that came of it have had no review of their own.
 
 ## What broke

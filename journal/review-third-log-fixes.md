@@ -1,5 +1,7 @@
 # Attempts to break the latest fixes of the logs, the time and the edges
 
+*Status: deleted design. Subject: testing.*
+
 By someone who wrote none of them. Nobody has yet tried to break the fixes of M1 to M4.
 
 | fix | tried | result |

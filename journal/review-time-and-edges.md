@@ -1,5 +1,7 @@
 # Review: the time, the API and links, sensors, enforcers and the package
 
+*Status: deleted design. Subject: testing.*
+
 By someone who wrote none of these fixes.
 
 ## Changed tests

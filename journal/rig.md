@@ -1,5 +1,7 @@
 # Measuring one node at 3,000, and what that found
 
+*Status: stands. Subject: testing.*
+
 Results are in [docs/rig.md](../docs/benchmark.md#the-rig). All figures here are from the rig.
 
 ## The problem

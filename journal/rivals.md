@@ -1,5 +1,7 @@
 # Measuring the rivals
 
+*Status: a measurement. Subject: speed.*
+
 The problem: CrowdSec and NATS do not do the mesh's job, so a comparison has to choose what to ask of
 them. `docs/comparison.md` has the result.
 

@@ -1,5 +1,7 @@
 # Room for a flood
 
+*Status: partly replaced by [sorted-runs](sorted-runs.md) and [memory-sets-the-quota](memory-sets-the-quota.md). Subject: evidence.*
+
 ## The problem
 
 Liars within their quota could [fill the evidence](bugs/flood.md), and a block that needed a dropped verdict never came. [No rule drops only their verdicts](cost-at-3000-seats.md#floods-no-rule-costs-only-the-flooder), so the cure is room.

@@ -1,5 +1,7 @@
 # One roster, one sum
 
+*Status: deleted design. Subject: rosters.*
+
 ## The problem, and how we knew
 
 Outside tests broke promise 3 by doing what the runbook says. A liar of 6 voted and sent a call, the operator retired it, and

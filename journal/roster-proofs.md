@@ -1,5 +1,7 @@
 # A roster takes effect by a proof
 
+*Status: partly replaced by [seal-and-handover](seal-and-handover.md). Subject: rosters.*
+
 ## The problem, and how we knew
 
 In the second core a roster counted as soon as it was known. Seats that counted before they ran stopped the mesh, or were [fresh on each other's word](bugs/v8-new-seats-fresh-on-their-own-word.md).

@@ -1,5 +1,7 @@
 # Knowing that all has been told
 
+*Status: deleted design. Subject: gossip.*
+
 ## The problem
 
 A verdict that is held back is told when some node's tally shows that it is wanted: its reporter's, or that of a holder of its log.

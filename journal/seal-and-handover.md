@@ -1,5 +1,7 @@
 # A roster is sealed and handed over
 
+*Status: stands. Subject: rosters.*
+
 ## The problem
 
 A roster took effect once W of its own seats were ready. The old one could go on behind a cut, and nothing handed over what it had confirmed. Pages, certificates and the policy each had a patch of their own: takeovers, farewells, an outgoing roster for 10 s, an emptied history, and doubts.

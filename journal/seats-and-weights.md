@@ -1,5 +1,7 @@
 # Where seats count, whatever they weigh
 
+*Status: a check. Subject: blocks.*
+
 The third promise is about credibility. [The time](bugs/weightless-seats-set-time.md) and [certificates](bugs/weightless-seats-certify.md) now ask for weight.
 These places still count seats. All of this is from reading, and none was played.
 

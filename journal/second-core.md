@@ -1,5 +1,7 @@
 # The second core beside the first
 
+*Status: deleted design. Subject: the whole design.*
+
 The second design was to cost a third of the first. **So far it does not.** It writes a fifteenth as much and needs no scratch files. Whether a wiped node comes back faster
 with all 11 minutes of news has not been shown. It takes about as much CPU, and more memory. Its traffic is a third less. One run of 15 minutes at 3,000 seats has kept every promise. On real processes it is [slower](#a-hundred-real-nodes), and [330 nodes have not passed](late-mesh.md).
 

@@ -1,5 +1,7 @@
 # The second look: what it reports, and how liars are kept off its budget
 
+*Status: stands. Subject: sensors.*
+
 **The problem.** A watch makes sensors report evidence that they would have kept to themselves. Three
 lying sites can put anything on watch. So liars get two levers: they can flood sensors with watches, and
 they can have honest sensors' faint suspicions added to their own accusations.

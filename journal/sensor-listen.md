@@ -1,5 +1,7 @@
 # Taking flows straight from routers
 
+*Status: stands. Subject: sensors.*
+
 ## A library, or parsers of our own
 
 One search found two for the JVM. `netflow-stream-lib` is Scala on Akka, and the release found is of 2020. DE-CIX's jFlowLib has sFlow and IPFIX

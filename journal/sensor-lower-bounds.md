@@ -1,5 +1,7 @@
 # Judging flows by what holds under every reading
 
+*Status: stands. Subject: sensors.*
+
 Sites share routers and rule sets, so one misreading is a quorum. The first fixes went case by case, and a tester found twelve more false accusations in 40 minutes.
 Now each kind has one rule: count only what is true however the records are read.
 

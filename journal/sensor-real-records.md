@@ -1,5 +1,7 @@
 # Real tools' records: versions, counts, relays and tunnels
 
+*Status: stands. Subject: sensors.*
+
 A model that wrote none of the code played the records of real routers and tools through the sensor and the feeds, and 17 cases went wrong. They are of seven kinds.
 Each was checked against a source before it was mended. `ToolOutputTest`, `RelaysAndTunnelsTest` and `TrimmedLogTest` have them, and `lab/cases` those on real processes.
 

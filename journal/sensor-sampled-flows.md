@@ -1,5 +1,7 @@
 # Flows that are sampled, have no flags, or show one direction
 
+*Status: stands. Subject: sensors.*
+
 ## The problem
 
 The sensor took each record for a whole connection, and a missing answer for a refusal. At 1:1,000 a busy /24's lone SYNs were a scan, and at

@@ -1,5 +1,7 @@
 # The sensor: posting once, counting tries, and staying small
 
+*Status: stands. Subject: sensors.*
+
 ## Posting once
 
 A crash can fall between reading a line, posting its verdict and hearing the answer. The options were

@@ -1,5 +1,7 @@
 # Shared mistakes: keeping the mesh's weight when the fleet is fooled
 
+*Status: partly replaced by [one-rule-for-weights](one-rule-for-weights.md). Subject: credibility.*
+
 **The problem.** In a simulated mesh of 16, the honest sensors were baited into accusing 130 spoofed prefixes. One honest
 node confirmed them as benign, and the three liars echoed it. That was a quorum, so the fooled seats fell to 0.001, and an
 attack that all of them saw was blocked nowhere. They could not recover, since a seat's say falls with its weight and no

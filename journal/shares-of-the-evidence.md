@@ -1,5 +1,7 @@
 # Shares of the evidence
 
+*Status: stands. Subject: evidence.*
+
 ## The problem
 
 Each reporter keeps only as many verdicts as [its quota](memory-sets-the-quota.md) gives. Two bugs came of that.

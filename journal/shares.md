@@ -1,5 +1,7 @@
 # Erasure shares: not built, and what they would take
 
+*Status: rejected. Subject: disks.*
+
 **The problem.** Each page is kept whole on f + 3 seats and an eighth more, so that captured holders cannot destroy it. Among 3,000 that is 677 copies, and [tens of terabytes a year](../docs/sizing.md) at each node. The aim was 1.5 TB.
 
 **What was done instead.** [Retention](retention.md) bounds the disk by time. The aim is missed: nothing here lowers the cost of an entry that is kept.

@@ -1,5 +1,7 @@
 # One rule for which signatures are valid
 
+*Status: stands. Subject: gossip.*
+
 **The problem.** Verifying is a node's largest cost, so we want a native library (Amazon Corretto
 Crypto Provider, ACCP), and a pure Java one (BouncyCastle) where that does not load. They disagree on
 crafted signatures. A liar could then seal a page that half the mesh counts and half refuses.

@@ -1,5 +1,7 @@
 # A signed policy for the fleet
 
+*Status: partly replaced by [policy-renewals](policy-renewals.md). Subject: policy.*
+
 ## The problem
 
 `allow add --fleet` called each node's API in turn. A node that was down came back `fresh` and went on blocking the customer.

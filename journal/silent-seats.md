@@ -1,5 +1,7 @@
 # Seats that cannot write
 
+*Status: deleted design. Subject: gossip.*
+
 ## The problem
 
 A node was in touch, and its weights current, only while most seats had a recent page here. A seat that was

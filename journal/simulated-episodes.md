@@ -1,5 +1,7 @@
 # Making the simulator find what outsiders found
 
+*Status: stands. Subject: testing.*
+
 **The problem.** Ten thousand seeds passed, and tests from outside then broke all four promises. Two things were wrong with the
 simulator. Its faults were single and independent, and it changed the roster only by one honest seat, in a settled mesh. And its
 checks excused a mesh that did nothing: a node was *connected* only through seats that could write, and a block was due only at the

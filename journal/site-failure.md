@@ -1,5 +1,7 @@
 # A site that fails, and comes back
 
+*Status: deleted design. Subject: overload.*
+
 ## The problem
 
 On 300 real nodes the p99 was 397 ms, and with a site killed at the peak 2,827 ms. At 1,000 it was 2,877 ms, and

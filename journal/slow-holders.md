@@ -1,5 +1,7 @@
 # Logs on nodes that are short of CPU
 
+*Status: stands. Subject: overload.*
+
 ## Polls of marks
 
 [In the rig](hearing-everything.md#a-slow-node-makes-itself-more-work) a late node sent 870 to 2,500 questions for marks a second. By reading: each time that it turned fresh it polled 72 seats about each log that it keeps,

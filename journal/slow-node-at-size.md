@@ -1,5 +1,7 @@
 # A slow node among 3,000
 
+*Status: stands. Subject: overload.*
+
 Since [the public holders](public-holders.md#what-it-costs), a node that had been throttled took a minute to catch up. Among 1,000 real nodes, [slow ones were stale off and on](full-size.md#a-thousand-nodes).
 
     ./repmesh bench rig --nodes 3000 --warmup 20 --seconds 70 --throttle-at 8 --throttle-for 15 --throttle-to 0.3

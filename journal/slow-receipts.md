@@ -1,5 +1,7 @@
 # Slow receipts
 
+*Status: stands. Subject: logs.*
+
 **The problem.** [A run of 1,000 real nodes](where-the-time-goes.md) collapsed, with a tenth of the relays dropping or delaying what they should pass on. At 15% of the load a post took 2.6 s, and each node sent 39 `ASK_RECEIPT` a second. The deciding verdict then waited 2.2 s for its page. Polls of all seats began that, but the acknowledgements fed it:
 
 - A lying relay kept its role as long as pages could do without its cell. That cell pulled those pages, and the author had no margin left for slow seats.

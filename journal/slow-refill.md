@@ -1,5 +1,7 @@
 # The slow refill, and a design against it
 
+*Status: stands. Subject: gossip.*
+
 After a restart of all, [1,000 nodes](full-size.md#the-refill-is-the-limit) need an estimated five to ten minutes to be fresh, where item 38 promises 20 s. Part 1 of the design has since [been built](#what-was-built).
 
 ## Why nobody is fresh until the evidence is back

@@ -1,5 +1,7 @@
 # Many nodes on few cores
 
+*Status: stands. Subject: speed.*
+
 ## The problem
 
 Twenty nodes on six cores failed posts and turned stale at their first load ([V3](third-core-second-check.md)).

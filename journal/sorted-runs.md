@@ -1,5 +1,7 @@
 # Evidence in sorted runs
 
+*Status: stands. Subject: evidence.*
+
 ## The problem
 
 **evidence-fills.** The budget charged an honest verdict 36 bytes. But a liar's third vote turned two of them into a watch of 208, so liars within their quota could make a node drop verdicts.

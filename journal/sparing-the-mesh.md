@@ -1,5 +1,7 @@
 # Sparing the mesh's own addresses
 
+*Status: stands. Subject: enforcers.*
+
 **The problem.** A pilot of nine nodes, on default settings, fed each sensor 25 forged SYNs from an unused address in the nodes' own /24. The /24 was blocked for 70 minutes, every nftables node dropped its peers, and all nine went `stale`. No lift or `policy allow` could spread, so only `allow add` on each box helped. The manual said to allow the nodes, and nothing checked that.
 
 **What is spared** is what operators have signed or configured: the addresses in the roster in force and in the newest, and those in the node's config. They join the allowlist in one place, `Enforcement`, so every state, device and feed treats them as it treats an allow. No rule of `core` changed.

@@ -1,5 +1,7 @@
 # A node that starts under load
 
+*Status: stands. Subject: overload.*
+
 ## The problem
 
 [A wiped node among 3,000](cost-at-3000-seats.md#a-wiped-node-does-not-catch-up) failed five runs of five on a crowded host, and [a site among 300](full-size.md) pulled thousands of needless items a second.

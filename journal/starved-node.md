@@ -1,5 +1,7 @@
 # A node with a twentieth of a core
 
+*Status: deleted design. Subject: overload.*
+
 ## The problem
 
 The decision lane was meant to keep promise 2 for a node that cannot follow the evidence. Held to 0.05 core in the rig, the node showed almost nothing until it was let go.

@@ -1,5 +1,7 @@
 # What a node holds and hears after eleven minutes
 
+*Status: deleted design. Subject: speed.*
+
 ## The problem
 
 At 3,000 seats a node had 460 MiB and 14 Mbit/s at first, and in [long runs](second-core.md#long-runs) 930 MiB and 26 Mbit/s.

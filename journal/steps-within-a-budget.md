@@ -1,5 +1,7 @@
 # A backlog of blocks, in steps
 
+*Status: stands. Subject: blocks.*
+
 ## The problem
 
 After a burst of 400,000 prefixes, a node that had been cut off took 20 s to be `fresh`, and 67 s with 800,000. A mesh that had been a bare majority took over 100 s.

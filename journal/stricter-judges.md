@@ -1,5 +1,7 @@
 # Making the judges as strict as the promises
 
+*Status: stands. Subject: testing.*
+
 ## The problem
 
 `check.py` passed 29 runs of 29 on `32a8cf83`, which had about 150 bugs. A model that wrote none of the code read the history, and listed 21 places where a check demanded less than a promise, mostly since a run had failed.

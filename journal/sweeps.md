@@ -1,5 +1,7 @@
 # Getting every page to every node
 
+*Status: partly replaced by [cheaper-catching-up](cheaper-catching-up.md) and [slow-refill](slow-refill.md). Subject: gossip.*
+
 ## The problem
 
 The third core assumes that whatever one honest node has tallied, all have within 2 s. Witnesses may withhold, partners may offer what they

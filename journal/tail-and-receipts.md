@@ -1,5 +1,7 @@
 # Writing a log: a tail, and one round of receipts
 
+*Status: partly replaced by [two-ways-to-acknowledge](two-ways-to-acknowledge.md) and [long-tail](long-tail.md). Subject: logs.*
+
 ## The problem
 
 The second core drafted a page, had it held, sealed it and had it held again. Any start had to ask the mesh whether a draft had been sealed.

@@ -1,5 +1,7 @@
 # Taking logs over from an earlier roster
 
+*Status: replaced by [seal-and-handover](seal-and-handover.md). Subject: rosters.*
+
 A majority acknowledges a page, and a read ends where enough seats to meet any majority say so. Across a change of roster the two need not meet. Retiring 5 of 11 seats gave reads of 5 entries out of 20.
 
 | option | outcome |
@@ -7,7 +9,7 @@ A majority acknowledges a page, and a read ends where enough seats to meet any m
 | A seat is ready for a roster only once it has every log's end | Not built. It needs no new state, but one silent seat could then keep the whole mesh stale |
 | Count retired keys as silent for good | Not built. After a large retirement, any seat that is down would hide every retired log's end |
 | Keep retired keys linked, to serve their pages | Not built. It does nothing for dead machines, and keeps thieves connected |
-| Each node keeps the outgoing seats until it has taken over each log | Chosen. [The rules](../docs/protocol-details.md#rosters-and-time) add two trailing fields to an answer, and no timer |
+| Each node keeps the outgoing seats until it has taken over each log | Chosen. [The rules](details/protocol/rosters.md) add two trailing fields to an answer, and no timer |
 
 Nine of the first 11 cases of `TakeoverTest` failed before the change. Nothing was measured above 24 seats.
 

@@ -1,5 +1,7 @@
 # Telling bouncers apart
 
+*Status: stands. Subject: enforcers.*
+
 **The problem.** Two bugs pulled apart. [Replicas](bugs/bouncer-replicas-miss-bans.md) needed more repeats, and [a slow bouncer](bugs/bouncer-repeats-delay-blocks.md) needed fewer.
 By key, address, product and timing, one bouncer that is busy for 20 s looks like three replicas that poll once a minute.
 

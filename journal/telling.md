@@ -1,5 +1,7 @@
 # What a reporter tells, and when
 
+*Status: deleted design. Subject: gossip.*
+
 ## The problem
 
 A node's cost is the items it hears plus the pages it checks. The baseline told every verdict at a

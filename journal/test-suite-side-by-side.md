@@ -1,5 +1,7 @@
 # Running the test suite side by side
 
+*Status: stands. Subject: testing.*
+
 ## The problem
 
 `.ci/run` took 42 minutes on 32 cores, so it was seldom run on the commit that landed. It ran Spin's searches in turn, and

@@ -1,5 +1,7 @@
 # The first black-box check of the third core
 
+*Status: a check. Subject: the whole design.*
+
 ## The problem
 
 The third core had run only on its authors' in-memory mesh and in the demo. I wrote none of it. For one hour I ran `lab/promises/check.py --core 3` on real processes:

@@ -1,5 +1,7 @@
 # The second black-box check of the third core
 
+*Status: a check. Subject: the whole design.*
+
 ## The problem
 
 [The first check](third-core-check.md) had nothing over 16 nodes, no power cut, and two corrections of its judge that nobody else had read.

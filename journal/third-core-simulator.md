@@ -1,5 +1,7 @@
 # The third core in the simulator
 
+*Status: stands. Subject: testing.*
+
 ## The problem
 
 The third core's parts had tests, but nothing had run whole cores under drawn faults, with liars, against a reference.

@@ -1,5 +1,7 @@
 # Stolen keys and lost folders, on the third core
 
+*Status: a check. Subject: logs.*
+
 **The problem.** The logs had been tested only by those who wrote them, and only in memory. This is an attempt, by a tester who wrote none
 of it, to lose or alter an acknowledged entry, get a forgery or a false end, brand an honest node, or stop its writes.
 Each fault below was guessed from the code, and then played.

@@ -1,5 +1,7 @@
 # Sweeping the third core
 
+*Status: a check. Subject: the whole design.*
+
 ## The problem
 
 The aim is 10,000 passing seeds of 3 to 100 seats. [The first sweeps](third-core-simulator.md) had run 611, of which 17 failed, at 14 s of a core each.

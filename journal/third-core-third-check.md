@@ -1,5 +1,7 @@
 # The third black-box check of the third core
 
+*Status: a check. Subject: the whole design.*
+
 ## The problem
 
 [The second check](third-core-second-check.md) never got through the suite, because its runs overfilled their cores. I wrote none of the core and fixed none of it.

@@ -1,5 +1,7 @@
 # The third core
 
+*Status: stands. Subject: the whole design.*
+
 ## The problem
 
 Mending the second core took its known issues from 32 to 56, and its size to 46,168 lines. Of those issues, 43 came from choices that no promise asks for:
@@ -68,4 +70,4 @@ The README has [a row for each known bug](../README.md#known-issues). In the ord
 | The quota does not fit the heap (flood) | [No rule costs only the flooder](cost-at-3000-seats.md#floods-no-rule-costs-only-the-flooder). Its late lifts are not traced | |
 | Copies (L6) | There is no erasure code | [The design](disk-growth.md) |
 | Cost | 1.1 to 1.3 cores and 3.5 GiB at 3,000 seats, against 0.35 and 1.5. The profile is flat | |
-| Size | 36,400 lines, against an aim of 15,000. [The protocol's details](../docs/protocol-details.md) have grown by a rule for most fixes | |
+| Size | 36,400 lines, against an aim of 15,000. [The protocol's details](details/protocol/README.md) have grown by a rule for most fixes | |

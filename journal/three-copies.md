@@ -1,5 +1,7 @@
 # What proves three copies
 
+*Status: replaced by [public-holders](public-holders.md). Subject: logs.*
+
 An acknowledgement took *f* + 3 receipts, or a majority of the witnesses and 400 ms of waiting for everyone else. From 36 seats, liars
 can be that majority. With the author cut off from the honest seats, requests were acknowledged on one disk (simulated, 40 and 100 seats).
 One seed in 10,000 found it too. The documents listed it as an assumption that nothing enforced.

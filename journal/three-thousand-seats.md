@@ -1,5 +1,7 @@
 # Making one node keep up with 3,000 seats
 
+*Status: stands. Subject: speed.*
+
 ## The problem
 
 Even [without making itself more work](late-node.md), a node among 3,000 read about half of what came. Its thread would have needed about 1.5 cores,

@@ -1,5 +1,7 @@
 # Three judges that were wrong, and two attacks that the simulator lacked
 
+*Status: stands. Subject: testing.*
+
 At `44783acd` the judges blamed nodes that had done right, and the seeds found none of the known losses. Both make a sweep worth little.
 
 ## FreshnessJudge

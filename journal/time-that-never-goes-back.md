@@ -1,5 +1,7 @@
 # A time that never goes back
 
+*Status: stands. Subject: time.*
+
 ## The problem, and how we knew
 
 The second core's time could step back. Logs then had to be set back, and clears from the time that was given up could lift later blocks ([G3](bugs/g3-a-lift-from-a-time-that-has-come.md), [LA3](bugs/la3-a-word-that-was-used-up.md)).

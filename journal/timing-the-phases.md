@@ -1,5 +1,7 @@
 # Timing the phases, and judging a large run
 
+*Status: stands. Subject: testing.*
+
 A run gave one time for each block, and nothing about where it went. [The benchmark's page](../docs/benchmark.md#where-the-time-goes) defines the tables that now tell.
 
 | source of the phases | verdict |

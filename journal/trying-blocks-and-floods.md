@@ -1,5 +1,7 @@
 # Trying the cures for blocks and floods
 
+*Status: a check. Subject: blocks.*
+
 A model that wrote none of the code tried to break [certified blocks](only-certificates-block.md) and [the quota](memory-sets-the-quota.md) on real processes, at `86165ee4`. It had five cores of a machine whose load was 30 to 150.
 
 ## A lower quota erased honest verdicts

@@ -1,5 +1,7 @@
 # Trying to break acknowledgements, the ceiling and retries
 
+*Status: a check. Subject: the whole design.*
+
 A model that had written none of them read the code of [the two ways to acknowledge](two-ways-to-acknowledge.md), [the ceiling](ceiling.md) and [retries](retries.md), and attacked it for half an hour with the liars' keys.
 The real nodes shared four full cores, and each scenario ran once. **No entry was lost or altered, and no `fresh` answer lacked a block. Liars could keep the mesh stale in two ways, which are mended.**
 

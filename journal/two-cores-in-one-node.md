@@ -1,5 +1,7 @@
 # Two cores in one node
 
+*Status: deleted design. Subject: the whole design.*
+
 ## The problem
 
 The third core had to be judged by the same black-box tools as the second, while the second stayed the product.

@@ -1,5 +1,7 @@
 # Two ways to acknowledge a page
 
+*Status: stands. Subject: logs.*
+
 **The problem.** About 60% of the seats acknowledged a page. If the liars among them then denied it, and a thief gave the other 40% a rival, the honest seats stood 40 to 40.
 Reads were 503s for good ([split-unreadable](bugs/split-unreadable.md)), and local reads at the misled seats gave the forgery with a mark ([local-forgery](bugs/local-forgery.md)).
 `StolenKeyTest` and `check.py stolen-after-a-cut` showed both, and [an earlier attempt](older-branch.md) had proved that no rule for readers can mend it. So the 200 had to wait for more.

@@ -1,5 +1,7 @@
 # The untold verdicts of a reporter that dies
 
+*Status: deleted design. Subject: gossip.*
+
 ## The problem
 
 A reporter logs every verdict, and has it witnessed, but tells the mesh only those that can matter: not

@@ -1,5 +1,7 @@
 # What a device cannot express
 
+*Status: stands. Subject: enforcers.*
+
 **The problem.** Four devices took a block, did nothing or too little with it, and the status said that all was well. They were found by playing other tools' bug
 reports against real ones. All figures are single runs of real programs on three cores of a busy machine (load 35 to 80).
 

@@ -1,8 +1,10 @@
 # Where the time goes
 
+*Status: a measurement. Subject: speed.*
+
 The main job at the largest size that could be run, before choosing what to speed up and after each big change. [The runs](large-runs.md) has the method, and `docs/benchmark.md` defines the tables.
 
-**The size is 1,000 nodes, and not 3,000.** A node wants over a core, and at most 2,048 cores can be had, of which tunnels, drivers and the kernel take a quarter. 300 nodes as crowded as 3,000 would be were already overloaded.
+**[The last tables](#two-and-three-thousand-nodes-7f1aa480) are of 2,000 and 3,000 nodes, at a lower rate. The first two are of 1,000.** On the defaults a node among 3,000 wants over a core, and at most 2,048 cores can be had, of which tunnels, drivers and the kernel take a quarter. 300 nodes as crowded as 3,000 would be were already overloaded.
 
 ## The limit
 
@@ -167,7 +169,7 @@ Cores of the mean node, by thread: core 0.428, worker 0.051, disk 0.033, api 0.0
 - **The last were on slower machines.** Five of 200 were last for 72% of the blocks. Their hosts withheld 28% to 38% of the CPU, and their nodes waited for a processor 16% to 41% of the time. They had no more work than others, and had already lost their roles as relays.
 - **Up to the 90%, nodes mostly wait, on timers.** The median core's thread is idle half the time. Of the median node's 1,475 ms, the page waits 307 to be signed, the claim 170, the vote 325, and the certificate 359 for the later votes.
 
-### What stands in the way
+### What stood in the way then
 
 | obstacle | the measurement | to try |
 |---|---|---|
@@ -175,3 +177,152 @@ Cores of the mean node, by thread: core 0.428, worker 0.051, disk 0.033, api 0.0
 | The mesh slows down though most machines have room | The congested gap was 1.0 s at the end, and the median host 37% idle. [Among 100](large-runs.md#a-hundred-nodes-on-one-machine), 29% of the CPU is idle at a p50 of 2.5 s | Find what the slowest fifth wait for. It was not traced |
 | Two waits for a signed item, each half a gap | 632 ms of 1,475 | Items 40 ms apart, as in the limit, would cost ten times the CPU. An item costs about 85 µs to hear, of which its signature is a fifth |
 | 3,000 nodes need about 0.9 core each, and 0.5 can be had | [The rig](page-keys.md#with-pages-400-ms-apart), which is a lower bound | A longer gap and a lower rate, or fewer signed items by design |
+
+## Two and three thousand nodes: `7f1aa480`
+
+[Runs 11 and 12](large-runs.md#run-11-two-thousand-nodes-with-room), once each. The limit is counted as above, with the CPU that a node had.
+
+| | the wire | two waits for an item | the limit | the typical block | the p99 |
+|---|--:|--:|--:|--:|--:|
+| 2,000 nodes, 0.62 core each | 65 ms | 260 ms | 0.33 s | 5.3 s | 7.5 s, 23 times the limit |
+| 3,000 nodes, 0.45 core each | 65 ms | 530 ms | 0.6 s | 32 s | 44 s, 74 times |
+
+### 2,000 nodes, pages 1.25 s apart, 20 verdicts/s
+
+| ms from when the deciding verdict was due | typical of 91 blocks: half of the nodes | 90% | the last | slowest 1% (1): half | 90% | the last |
+|---|--:|--:|--:|--:|--:|--:|
+| the deciding verdict is at its node's core | 82 |  |  | 37 |  |  |
+| its page is signed | 698 |  |  | 944 |  |  |
+| its page is synced and sent | 718 |  |  | 1002 |  |  |
+| quorum found | 964 | 1193 | 5127 | 934 | 1088 | 7010 |
+| claim heard | 1455 | 1575 | 2369 | 1464 | 1619 | 2365 |
+| endorsed | 1460 | 1699 | 5194 | 1466 | 1690 | 7010 |
+| endorsement signed in a heartbeat | 2147 | 2699 | 5194 | 2171 | 2718 | 7010 |
+| certificate complete | 3183 | 3263 | 5260 | 3248 | 3323 | 7010 |
+| `block` read by the driver | 3195 | 3285 | 5332 | 3255 | 3352 | 7014 |
+
+Of all timed blocks, the typical took 5345 ms to the last node, and the p99 7458 ms. The typical verdict took 1484 ms to be acknowledged, and the p99 2795 ms.
+
+| a node's time | mean | median | p90 | max |
+|---|--:|--:|--:|--:|
+| the core's thread: computing | 30.3% | 29.7% | 34.4% | 48.2% |
+| in the kernel, as to send and receive | 3.0% | 2.8% | 3.9% | 7.4% |
+| waiting for a CPU | 15.9% | 12.9% | 32.5% | 49.4% |
+| waiting for the disk | 0.0% | 0.0% | 0.0% | 0.0% |
+| idle, waiting for timers and peers | 50.9% | 54.5% | 64.1% | 70.8% |
+| all threads, in cores: computing | 0.4 | 0.388 | 0.46 | 0.657 |
+| in the kernel | 0.065 | 0.063 | 0.084 | 0.124 |
+| threads waiting for a CPU | 0.384 | 0.311 | 0.766 | 1.232 |
+| threads waiting for the disk | 0.02 | 0 | 0.093 | 0.385 |
+
+Cores of the mean node, by thread: core 0.332, disk 0.033, GC Thread 0.027, worker 0.017, api 0.014, G1 Conc 0.011, C2 CompilerThre 0.01, disk-read 0.006.
+
+| a host's time | mean | median | p90 | max |
+|---|--:|--:|--:|--:|
+| user | 48.0% | 46.7% | 55.2% | 69.1% |
+| system | 15.5% | 15.4% | 17.4% | 20.1% |
+| interrupts | 3.0% | 3.0% | 3.2% | 3.7% |
+| steal | 5.1% | 3.1% | 11.5% | 28.2% |
+| iowait | 0.8% | 0.8% | 0.9% | 1.2% |
+| idle | 27.6% | 28.9% | 38.7% | 44.7% |
+| a task waits for a CPU | 34.5% | 32.3% | 51.5% | 66.3% |
+| for the disk | 2.7% | 2.4% | 4.2% | 10.7% |
+| for memory | 0.0% | 0.0% | 0.0% | 0.0% |
+| driver, cores | 0.167 | 0.163 | 0.197 | 0.269 |
+| probe, µs | 1658.04 | 1616 | 1900 | 2269 |
+| nodes | 8.811 | 9 | 9 | 9 |
+
+| nodes most often last | of the blocks | ms behind the median node: found, claimed, certified, read | probe, µs | core computing | in the kernel | waiting for a CPU | threads on disk | own entries/s | Mbit/s in | out | struck, s | not fresh, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| sensor-309 | 14.3% | 4661, 430, 2655, 2861 | 1900 | 27.6% | 3.6% | 45.3% | 0.231 | 19 | 14.719 | 13.827 | 0 | 5.927 |
+| sensor-308 | 13.2% | 4371, 85, 2141, 2229 | 1900 | 27.7% | 3.0% | 46.1% | 0.24 | 47 | 14.25 | 13.005 | 0 | 2.323 |
+| sensor-689 | 9.9% | 4637, 611, 2000, 2069 | 2000 | 32.0% | 4.2% | 47.2% | 0 | 25 | 14.72 | 8.917 | 0 | 3.575 |
+| sensor-686 | 5.5% | 3868, 11, 1751, 1758 | 2000 | 29.7% | 4.4% | 45.1% | 0.105 | 16 | 14.023 | 6.673 | 0 | 0 |
+| sensor-982 | 4.4% | 781, 118, 2722, 2895 | 1864 | 31.5% | 4.3% | 45.5% | 0.026 | 23 | 20.335 | 3.92 | 0 | 0 |
+| the median node |  |  | 1615 | 29.7% | 2.8% | 12.9% | 0 | 24 | 15.101 | 16.636 | 0 | 0 |
+
+| hosts most often last | of the blocks | ms behind the median node: found, claimed, certified, read | user | system | interrupts | steal | iowait | idle | a task waits for a CPU | for the disk | for memory | driver, cores | probe, µs | nodes |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| h38 | 41.8% | 4425, 247, 2458, 2459 | 47.5% | 15.3% | 2.8% | 28.2% | 0.5% | 5.6% | 62.6% | 10.7% | 0.0% | 0.203 | 1900 | 9 |
+| h148 | 18.7% | 4126, 135, 1831, 2069 | 52.8% | 17.9% | 2.9% | 19.8% | 0.4% | 6.1% | 64.0% | 6.8% | 0.0% | 0.257 | 2000 | 9 |
+| h199 | 13.2% | 1052, 41, 1835, 1837 | 55.2% | 16.5% | 2.5% | 19.6% | 0.4% | 6.0% | 63.7% | 5.9% | 0.0% | 0.226 | 1864 | 9 |
+| h213 | 8.8% | 1479, 2, 1185, 1308 | 48.4% | 16.4% | 2.7% | 24.9% | 0.5% | 7.1% | 61.3% | 6.6% | 0.0% | 0.165 | 1743 | 9 |
+| h54 | 5.5% | 3864, 73, 1537, 1550 | 54.8% | 17.6% | 2.8% | 16.8% | 0.5% | 7.5% | 60.8% | 5.7% | 0.0% | 0.165 | 1609 | 9 |
+| the median host |  |  | 46.7% | 15.4% | 3.0% | 3.1% | 0.8% | 28.9% | 32.3% | 2.4% | 0.0% | 0.163 | 1616 | 9 |
+
+- **Up to the 90%, nodes wait on timers.** The core's thread is idle half the time. Of the median node's 3.2 s, the page waits 0.6 s to be signed, the claim 0.5, the vote 0.7, and the certificate 1.0 for the later votes.
+- **The tail is 2 s, or 38% of the time,** where it was 70% among 1,000. The last nodes were on hosts with 17% to 28% of their CPU withheld. They were 4 s behind with their own tally, and 2 s with the certificate, since they now [hear votes first](votes-first.md).
+
+### 3,000 nodes, pages 1.5 s apart, 10 verdicts/s
+
+| ms from when the deciding verdict was due | typical of 80 blocks: half of the nodes | 90% | the last | slowest 1% (1): half | 90% | the last |
+|---|--:|--:|--:|--:|--:|--:|
+| the deciding verdict is at its node's core | 336 |  |  | - |  |  |
+| its page is signed | 2064 |  |  | - |  |  |
+| its page is synced and sent | 2069 |  |  | - |  |  |
+| quorum found | 4185 | 12995 | 31807 | 4880 | 17973 | 41171 |
+| claim heard | 5897 | 7550 | 22050 | 9645 | 10740 | 22657 |
+| endorsed | 6021 | 15759 | 31807 | 9746 | 17916 | 41171 |
+| endorsement signed in a heartbeat | 7621 | 15759 | 31807 | 11023 | 17916 | 41171 |
+| certificate complete | 11027 | 16279 | 31807 | 14989 | 18217 | 41171 |
+| `block` read by the driver | 11087 | 16475 | 32159 | 15165 | 18392 | 42499 |
+
+Of all timed blocks, the typical took 32446 ms to the last node, and the p99 44339 ms. The typical verdict took 13502 ms to be acknowledged, and the p99 29802 ms.
+
+| a node's time | mean | median | p90 | max |
+|---|--:|--:|--:|--:|
+| the core's thread: computing | 26.3% | 26.6% | 28.5% | 34.7% |
+| in the kernel, as to send and receive | 3.2% | 3.2% | 3.7% | 5.0% |
+| waiting for a CPU | 49.0% | 51.8% | 58.2% | 66.7% |
+| waiting for the disk | 0.0% | 0.0% | 0.0% | 0.0% |
+| idle, waiting for timers and peers | 21.5% | 18.3% | 33.3% | 43.9% |
+| all threads, in cores: computing | 0.377 | 0.376 | 0.406 | 0.498 |
+| in the kernel | 0.073 | 0.072 | 0.081 | 0.106 |
+| threads waiting for a CPU | 1.214 | 1.258 | 1.494 | 1.846 |
+| threads waiting for the disk | 0.033 | 0 | 0.105 | 0.535 |
+
+Cores of the mean node, by thread: core 0.295, disk 0.033, GC Thread 0.029, C2 CompilerThre 0.025, worker 0.013, G1 Conc 0.013, api 0.01, C1 CompilerThre 0.008.
+
+| a host's time | mean | median | p90 | max |
+|---|--:|--:|--:|--:|
+| user | 62.5% | 63.1% | 66.5% | 68.7% |
+| system | 20.5% | 20.5% | 21.7% | 24.0% |
+| interrupts | 3.4% | 3.4% | 3.7% | 4.1% |
+| steal | 5.9% | 4.6% | 11.6% | 33.3% |
+| iowait | 0.6% | 0.5% | 0.7% | 1.0% |
+| idle | 7.2% | 6.0% | 12.5% | 20.6% |
+| a task waits for a CPU | 69.8% | 71.6% | 76.4% | 78.7% |
+| for the disk | 5.0% | 4.5% | 7.0% | 12.7% |
+| for memory | 0.0% | 0.0% | 0.0% | 0.0% |
+| driver, cores | 0.263 | 0.258 | 0.311 | 0.433 |
+| probe, µs | 1742.008 | 1717 | 1993 | 2545 |
+| nodes | 12 | 12 | 13 | 13 |
+
+| nodes most often last | of the blocks | ms behind the median node: found, claimed, certified, read | probe, µs | core computing | in the kernel | waiting for a CPU | threads on disk | own entries/s | Mbit/s in | out | struck, s | not fresh, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| sensor-1684 | 41.2% | 28227, 7267, 21612, 22884 | 2230 | 16.3% | 3.2% | 64.3% | 0 | 17 | 18.462 | 7.373 | 0 | 60 |
+| sensor-1687 | 27.5% | 28877, 6220, 22108, 22145 | 2230 | 15.4% | 2.5% | 61.1% | 0.416 | 17 | 19.786 | 6.211 | 0 | 60 |
+| sensor-1686 | 8.8% | 24316, 6746, 18237, 18338 | 2230 | 16.4% | 2.9% | 62.2% | 0 | 26 | 19.076 | 4.752 | 0 | 60 |
+| sensor-1694 | 6.2% | 24526, 6238, 17114, 17342 | 2230 | 15.9% | 2.9% | 65.4% | 0.045 | 16 | 18.198 | 3.998 | 0 | 60 |
+| sensor-1692 | 5.0% | 25513, 9779, 17735, 18270 | 2230 | 15.1% | 3.1% | 63.0% | 0 | 49 | 17.813 | 6.315 | 0 | 60 |
+| the median node |  |  | 1716 | 26.6% | 3.2% | 51.8% | 0 | 18 | 19.603 | 21.042 | 0 | 60 |
+
+| hosts most often last | of the blocks | ms behind the median node: found, claimed, certified, read | user | system | interrupts | steal | iowait | idle | a task waits for a CPU | for the disk | for memory | driver, cores | probe, µs | nodes |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| h237 | 98.8% | 28227, 6238, 20344, 20576 | 44.2% | 17.6% | 2.9% | 31.5% | 0.3% | 3.5% | 74.9% | 7.3% | 0.0% | 0.34 | 2230 | 13 |
+| h189 | 1.2% | 21667, 10053, 15348, 15794 | 62.9% | 19.4% | 3.2% | 10.8% | 0.4% | 3.3% | 75.7% | 6.9% | 0.0% | 0.358 | 2303 | 12 |
+| the median host |  |  | 63.1% | 20.5% | 3.4% | 4.6% | 0.5% | 6.0% | 71.6% | 4.5% | 0.0% | 0.258 | 1717 | 12 |
+
+- **The machines were full.** The core's thread computed 30% of the time, and waited for a processor 52%. Nodes got 5.4 of a machine's 8 cores. The tunnels, the kernel, the driver and the hypervisor took most of the rest.
+- **The tail, from 16 s to 32 s, was one machine,** with 13 nodes and 32% of its CPU withheld.
+- Of a node's 452 mcore, hearing relayed items took 88, ticks 62, the collector 45, the compilers 33 and the disk 29. Signatures were 18. In the load's first 55 s the compilers took 102.
+
+### What stands in the way
+
+| obstacle | the measurement | to try |
+|---|---|---|
+| Every node hears an item from every seat in each gap, and that costs about 250 µs with all that follows from it. The limit counts 40 | 0.46 core for 1,580 items and 51,000 verdicts a second. The profile is flat: signatures are 5% of it, and no other part but hearing items has 15% | Fewer items by design: one aggregate of a cell's votes and pages. Tuning gained about a fifth in [the rig](cost-among-3000.md), where half was needed |
+| The gap cannot grow past 1.5 s, and a block takes over two gaps | The watermark is 6 to 7 s old at 1.25 s, and may be 9.5 | A shorter chain from a page to the watermark |
+| The first load costs a third more than the steady one | 0.63 core against 0.46 among 2,000, and nearly all `stale` for some seconds | Compile before the load; settle guests in batches |
+| A late mesh saves less than it should | Among 3,000 it heard half the items for the same CPU, held 250 links, and took the second path for its posts | Receipts in the heartbeat, which would end their route |
+| 2,048 cores leave a node 0.45, and some hosts far less | The tables above | More machines: 3,000 nodes at this rate need about 3,000 cores |

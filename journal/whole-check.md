@@ -1,5 +1,7 @@
 # The whole check, in part
 
+*Status: a check. Subject: the whole design.*
+
 A model that wrote none of the code ran this at `820c581b`, where the round's fixes were frozen. Later commits are not covered.
 It had 45 minutes on 18 to 32 cores for work that takes over two hours, so [much was not run](#not-run). No limit or seed was changed, and each second run is named beside its failure.
 

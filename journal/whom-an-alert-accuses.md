@@ -1,5 +1,7 @@
 # Whom an alert accuses
 
+*Status: stands. Subject: sensors.*
+
 **The problem.** The sensor accused whichever end of an alert was not at home. A policy rule that fires on a download
 has severity 1, so the update server got 0.9. Sites share rule sets, so such a mistake reaches a quorum, and no weighting helps.
 

@@ -1,5 +1,7 @@
 # Why, after a change of roster
 
+*Status: stands. Subject: operating.*
+
 ## The problem
 
 Three of seven seats blocked a prefix at 0.7 each, which is 30%. Then an accuser got a new key, two seats were added, and the threshold went to 45%.

@@ -1,5 +1,7 @@
 # Answering why
 
+*Status: partly replaced by [explaining](explaining.md). Subject: operating.*
+
 **The problem.** A block is held for an hour after its verdicts have left the pool, and news is on disk
 for only 12 minutes. A held block is a prefix and three times. Yet `why` must say who accused it, with
 their signatures, also after a restart. At 3,000 seats a node holds up to 400,000 blocks of 630 accusers or

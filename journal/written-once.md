@@ -1,5 +1,7 @@
 # A holder writes a page once
 
+*Status: stands. Subject: disks.*
+
 ## The problem
 
 Among 3,000 seats, holding logs, marks, receipts and the spool took 207 thousandths of a core (mcore), 81 syncs and 10 MB a second. A held page was written to the spool and to the journal, read back by repair, read back and written again to its volume, and read a third time for the index. Each decoding hashed its requests' keys. The list of kept pages was encoded whole 4.5 times a second. [A fix](bugs/marked-page-lost.md) then added a sync of the spool to every commit. The aim was 70 mcore.

@@ -1,8 +1,11 @@
 # Bugs
 
-These are of the first two cores, and "open" in a title means at that time. [What became of them](../old-bugs-on-the-third-core.md) is listed apart.
-
 One file for each: how it showed, its cause, the fix, its test and its cost. Those that are open today are in [the known issues](../../docs/known-issues.md).
+[The third core's](#of-the-third-core) come last.
+
+## Of the first two cores
+
+Here "open" in a title means at that time. [What became of them](../old-bugs-on-the-third-core.md) is listed apart.
 [What the fixes cost](../cost-of-the-fixes.md) is summed up apart.
 Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs.md), [notices and the lane](../review-steering.md), [held-back verdicts](../review-held-back.md), [the time and the edges](../review-time-and-edges.md), [the fixes that those led to](../review-second-fixes.md), [older fixes](../review-older-fixes.md), [the recount](../review-recount.md), [the fixes after those](../review-third-fixes.md), [the latest of the logs](../review-third-log-fixes.md), [the last changed tests](../review-last-tests.md).
 
@@ -233,3 +236,501 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [Y4: a confirmation that was refused as never logged appeared after all](y4-retry-in-a-doubt.md)
 - [Y5: a node that had just started was fresh with a lift over 10 s late](y5-room-taken-twice.md)
 - [Y6: a node that could not send gave up on honest logs, and said fresh](y6-pulls-that-never-got-out.md)
+
+## Of the third core
+
+<!-- scripts/journal-index writes all that follows. -->
+
+- [503-after-clock-skip](503-after-clock-skip.md)
+- [absent-node-unmarks-lift](absent-node-unmarks-lift.md)
+- [A failed renewal undid removals](absent-renewal-undoes-drafted-removals.md)
+- [A renewal at a cut-off node undid a removal](absent-renewal-undoes-removal.md)
+- [accused-inside-a-deny](accused-inside-a-deny.md)
+- [added-seats-stale-first-start](added-seats-stale-first-start.md)
+- [added-signature-dropped](added-signature-dropped.md)
+- [allow-after-deleted-file](allow-after-deleted-file.md)
+- [allow-breaks-linked-file](allow-breaks-linked-file.md)
+- [allow-empties-capped-device](allow-empties-capped-device.md)
+- [allow-overwrites-edit](allow-overwrites-edit.md)
+- [allow-remove-loses-owner](allow-remove-loses-owner.md)
+- [allowed-hosts-hang-core](allowed-hosts-hang-core.md)
+- [A wide allow held up the core for 5 s](allowlist-change-stalls-core.md)
+- [A long allowlist held up a new bouncer](allowlist-floods-new-bouncer.md)
+- [allowlist-half-line](allowlist-half-line.md)
+- [allowlist-lost](allowlist-lost.md)
+- [allowlist-vanishes-with-its-disk](allowlist-vanishes-with-its-disk.md)
+- [answers-taken-for-tries](answers-taken-for-tries.md)
+- [archive-forgotten: archived pages passed for lost after all disks were replaced](archive-forgotten.md)
+- [archive-in-memory: pages could be moved to a folder that a reboot empties](archive-in-memory.md)
+- [archive-makes-read-error-last: a passing read error failed the disk until a restart](archive-makes-read-error-last.md)
+- [archive-name-not-synced: after a power cut, `archive read` could miss later damage](archive-name-not-synced.md)
+- [archive-read-empty-after-rotate: `archive read` printed nothing for a seat with a new key](archive-read-empty-after-rotate.md)
+- [archive-read-hides-loss: `archive read` exited 0 with half an archive](archive-read-hides-loss.md)
+- [archive-sync-fails: three ways to archive pages into nowhere](archive-sync-fails.md)
+- [archive-takes-held-blocks-proof: archiving took the verdicts of a block that was still held](archive-takes-held-blocks-proof.md)
+- [archived-key-never-answers: a retry got 503 for good once its page was archived](archived-key-never-answers.md)
+- [archived-keys-stop-writes: with a seat down, a wiped author did not know that its pages were archived](archived-keys-stop-writes.md)
+- [archived-start: a lost tail could not be rebuilt once the first pages were archived](archived-start.md)
+- [attacks-lapse-first](attacks-lapse-first.md)
+- [backdated-claim](backdated-claim.md)
+- [backdated-lies](backdated-lies.md)
+- [backlog-gives-up](backlog-gives-up.md)
+- [bare-majority-keeps-lifted-block](bare-majority-keeps-lifted-block.md)
+- [behind-scores-nothing](behind-scores-nothing.md)
+- [bird-exceeds-cap](bird-exceeds-cap.md)
+- [bird-forgets-longer-routes](bird-forgets-longer-routes.md)
+- [bird-ledger-calls-block-a-route](bird-ledger-calls-block-a-route.md)
+- [blind-roster-sign: a second signer saw nothing of what it signed](blind-roster-sign.md)
+- [bouncer-first-address](bouncer-first-address.md)
+- [bouncer-ignores-renewals](bouncer-ignores-renewals.md)
+- [bouncer-new-and-deleted](bouncer-new-and-deleted.md)
+- [bouncer-repeats-delay-blocks](bouncer-repeats-delay-blocks.md)
+- [bouncer-replicas-miss-bans](bouncer-replicas-miss-bans.md)
+- [broad-rule-accuses](broad-rule-accuses.md)
+- [burst-hides-all-scans](burst-hides-all-scans.md)
+- [burst-repeats-verdicts](burst-repeats-verdicts.md)
+- [busy-server-is-a-guesser](busy-server-is-a-guesser.md)
+- [buy-back-weight](buy-back-weight.md)
+- [cap-counts-pieces-twice](cap-counts-pieces-twice.md)
+- [cap-drops-deny-at-restart](cap-drops-deny-at-restart.md)
+- [cdn-accused-by-raw-rule](cdn-accused-by-raw-rule.md)
+- [Saving and counting votes made a late mesh later](certificates-cost-twice.md)
+- [A change during `roster publish` was voided in silence](change-during-roster-publish.md)
+- [clocks-ahead](clocks-ahead.md)
+- [clocks-minutes-ahead](clocks-minutes-ahead.md)
+- [closing-revives-lifted-block: a node that had missed a change took its history in two parts](closing-revives-lifted-block.md)
+- [cold-search-stalls-core: a search of old days held up the core](cold-search-stalls-core.md)
+- [confirmations-dropped](confirmations-dropped.md)
+- [console-strikes-live-block](console-strikes-live-block.md)
+- [copy-hides-honeypot](copy-hides-honeypot.md)
+- [copytruncate](copytruncate.md)
+- [count-differs-from-list](count-differs-from-list.md)
+- [crashed-bouncer-keeps-bans](crashed-bouncer-keeps-bans.md)
+- [customer-suspected-after-restart](customer-suspected-after-restart.md)
+- [cut-export-exits-0](cut-export-exits-0.md)
+- [cut-vote](cut-vote.md)
+- [damaged-marks-silent: a founder that lost only its marks endorsed a forgery](damaged-marks-silent.md)
+- [dead-block-awaits-evidence](dead-block-awaits-evidence.md)
+- [A roster could put a seat in a denied network](deny-cuts-seats.md)
+- [deny-ends-allow](deny-ends-allow.md)
+- [deny-private](deny-private.md)
+- [detour-too-late: a node behind one neighbour gave 503s on slow links](detour-too-late.md)
+- [detours-run-out](detours-run-out.md)
+- [disputed-outage-ends-policy](disputed-outage-ends-policy.md)
+- [disputed-outage-hides-watches](disputed-outage-hides-watches.md)
+- [download-from-high-port](download-from-high-port.md)
+- [A dropped draft set a node's rules](dropped-draft-sets-rules.md)
+- [emptied-while-running: receipts for pages in a deleted file](emptied-while-running.md)
+- [empty-log-has-no-bookmark](empty-log-has-no-bookmark.md)
+- [ended-allow-hides-attack](ended-allow-hides-attack.md)
+- [entry-format-misdocumented: the manual gave the wrong bytes for an entry](entry-format-misdocumented.md)
+- [errors-quote-the-parser](errors-quote-the-parser.md)
+- [estimates-differ](estimates-differ.md)
+- [eve-flush-is-a-flood](eve-flush-is-a-flood.md)
+- [eve-proto-006](eve-proto-006.md)
+- [events-differ-from-list](events-differ-from-list.md)
+- [events-miss-end-of-allow](events-miss-end-of-allow.md)
+- [expanded-lift-never-sent](expanded-lift-never-sent.md)
+- [expired-ack: a 200 for a verdict that counted nowhere](expired-ack.md)
+- [An expired entry held up the replacement of a key](expired-entry-bars-roster.md)
+- [extra-debtor-frees-all](extra-debtor-frees-all.md)
+- [fast-clock-drops-blocks](fast-clock-drops-blocks.md)
+- [feed-hangs-in-an-answer](feed-hangs-in-an-answer.md)
+- [feed-loses-lines-at-stop](feed-loses-lines-at-stop.md)
+- [feed-power-cut-loses-lines](feed-power-cut-loses-lines.md)
+- [feed-state-pipe-hangs](feed-state-pipe-hangs.md)
+- [feeds-hide-stale](feeds-hide-stale.md)
+- [Events and feeds did not mark a block that may be over](feeds-lack-prefix-mark.md)
+- [firewall-created-events](firewall-created-events.md)
+- [first-confirmer-loses-say](first-confirmer-loses-say.md)
+- [first-packet-flags](first-packet-flags.md)
+- [first-page-fork: a snapshot from before the first page acknowledged entry 1 again](first-page-fork.md)
+- [first-run-drops-neighbour](first-run-drops-neighbour.md)
+- [first-witness-punished](first-witness-punished.md)
+- [flagless-first-keepalives](flagless-first-keepalives.md)
+- [flagless-keepalives](flagless-keepalives.md)
+- [flood](flood.md)
+- [floor-by-operators-clock](floor-by-operators-clock.md)
+- [flow-sampling](flow-sampling.md)
+- [followed-pipe-ends](followed-pipe-ends.md)
+- [followed-pipe-keeps-no-outbox](followed-pipe-keeps-no-outbox.md)
+- [forged-old-mark: a thief with most witnesses forged an old log at the upgrade](forged-old-mark.md)
+- [forged-scan](forged-scan.md)
+- [forgotten-seal](forgotten-seal.md)
+- [forgotten-syncs: a failed disk forgot who waited for it](forgotten-syncs.md)
+- [fork-alert-waits-an-hour](fork-alert-waits-an-hour.md)
+- [fork-lifts-waiting-renewal](fork-lifts-waiting-renewal.md)
+- [fork-loses-a-lift](fork-loses-a-lift.md)
+- [fresh-before-refill](fresh-before-refill.md)
+- [fresh-in-a-late-rig: the judge owed blocks by a stale node's weights](fresh-in-a-late-rig.md)
+- [fresh-mesh-cannot-read: a fresh mesh could not read what it had acknowledged](fresh-mesh-cannot-read.md)
+- [fresh-while-core-hangs: the API went by the core's last word](fresh-while-core-hangs.md)
+- [fresh-with-old-until](fresh-with-old-until.md)
+- [A restarted node was fresh with a removed entry](fresh-with-removed-entry.md)
+- [fresh-without-own-blocks](fresh-without-own-blocks.md)
+- [full-disk-vote-forgotten](full-disk-vote-forgotten.md)
+- [A seat whose key folder had been full voted as complete after a wipe](full-key-folder-then-wipe.md)
+- [full-node-dies-at-start](full-node-dies-at-start.md)
+- [A policy full of changes refused the allow of everything](full-of-copies-refuses-emergency.md)
+- [A full policy refused the runbook's emergency steps](full-policy-bars-emergency.md)
+- [full-table-stops-late-scoring](full-table-stops-late-scoring.md)
+- [future-stamp-holds-sweep](future-stamp-holds-sweep.md)
+- [Going back did not start](going-back-does-not-start.md)
+- [green-while-out-of-reach](green-while-out-of-reach.md)
+- [growth-both-sides-fresh: a liar kept two rosters fresh](growth-both-sides-fresh.md)
+- [growth-hides-policy](growth-hides-policy.md)
+- [A growth in a cut made two meshes](growth-in-a-cut-ends-read.md)
+- [growth-makes-forgery-final: a thief led new seats to displace an acknowledged page](growth-makes-forgery-final.md)
+- [Nodes refused posts after a growth, and said that they were writable](growth-two-founders-down.md)
+- [guessed-rate-doubles-a-stream](guessed-rate-doubles-a-stream.md)
+- [guest-log-404-after-wipe: a wiped node denied that a guest's log exists](guest-log-404-after-wipe.md)
+- [A captured sponsor took its guest's log away](guest-place-stolen.md)
+- [A compressed log cost the next file's first record](gzip-rotation-skips-a-line.md)
+- [half-marked-page-bars-repaired: a retired liar kept nodes from saying `repaired`](half-marked-page-bars-repaired.md)
+- [half-proven-lift-stalls-mesh](half-proven-lift-stalls-mesh.md)
+- [heal-ends-read-early](heal-ends-read-early.md)
+- [heal-stops-writes](heal-stops-writes.md)
+- [heard-liar-holds-lift](heard-liar-holds-lift.md)
+- [heard-page-bars-merge: the upgrade refused an honest node's heads](heard-page-bars-merge.md)
+- [hidden-quorum](hidden-quorum.md)
+- [history-begins-late](history-begins-late.md)
+- [history-of-a-pause](history-of-a-pause.md)
+- [honeypot-calls-from-low-port](honeypot-calls-from-low-port.md)
+- [honeypot-order-guessed](honeypot-order-guessed.md)
+- [honeypot-own-download](honeypot-own-download.md)
+- [hung-archive-stops-scrub: a hung archive disk stopped the upkeep of the data folder](hung-archive-stops-scrub.md)
+- [idle-hung-disk: a node was ready though its post had timed out on its disk](idle-hung-disk.md)
+- [idle-seats-hide-split-quorum](idle-seats-hide-split-quorum.md)
+- [immortal-quorums](immortal-quorums.md)
+- [import-after-renewal-removes-nothing](import-after-renewal-removes-nothing.md)
+- [Two drafted imports left a network denied that both had dropped](import-draft-revives-deny.md)
+- [import-half-spreads](import-half-spreads.md)
+- [inherited-block-stops-mesh](inherited-block-stops-mesh.md)
+- [inherited-quorums-lost](inherited-quorums-lost.md)
+- [A confirmed invitation was on one disk only](invitation-on-one-disk.md)
+- [ipfix-restart-keeps-rate](ipfix-restart-keeps-rate.md)
+- [ipfix-uptime-counts-twice](ipfix-uptime-counts-twice.md)
+- [journal-rot-unseen: nobody looked for rot in the journal](journal-rot-unseen.md)
+- [keeper-not-replaced: a keeper that lost both folders left a log short of a copy](keeper-not-replaced.md)
+- [kept-start-hides-flood](kept-start-hides-flood.md)
+- [keys-of-archived-pages: a witness waits for request keys that nobody will give](keys-of-archived-pages.md)
+- [lapsing-block-is-announced](lapsing-block-is-announced.md)
+- [large-import-stops](large-import-stops.md)
+- [large-limit-ends-early: a read was cut at 100,000 entries in silence](large-limit-ends-early.md)
+- [larger-side-fresh, split-quorum: fresh nodes lacked an acknowledged block](larger-side-fresh.md)
+- [last-renewal-lost](last-renewal-lost.md)
+- [last-witness-punished](last-witness-punished.md)
+- [A pause at a retirement left a log without an end](late-farewell-bars-log.md)
+- [late-logged-verdict-not-local](late-logged-verdict-not-local.md)
+- [One record before the sampling rate hid a flood](late-rate-hides-flood.md)
+- [late-records-repeat-verdicts](late-records-repeat-verdicts.md)
+- [A late renewal undid a removal](late-renewal-undoes-removal.md)
+- [liar-says-it-slept](liar-says-it-slept.md)
+- [liar-splits-a-lift](liar-splits-a-lift.md)
+- [lift-missed-after-outage](lift-missed-after-outage.md)
+- [lifted-pieces-stay](lifted-pieces-stay.md)
+- [limit-becomes-ban](limit-becomes-ban.md)
+- [limits-evicted](limits-evicted.md)
+- [list-and-bird](list-and-bird.md)
+- [A backup of a running node undid a change of the allowlist](live-backup-loses-allow.md)
+- [local-forgery: a local read gave a forgery at an acknowledged number](local-forgery.md)
+- [local-frees-early](local-frees-early.md)
+- [local-outlives-clears](local-outlives-clears.md)
+- [log-all-ends-early: `log --all` exited 0 with a third of a log](log-all-ends-early.md)
+- [A search by name missed what a seat's earlier keys had said](log-prefix-after-rotate.md)
+- [log-tail-is-head: `log` showed the first entries in place of the last](log-tail-is-head.md)
+- [long-absent-seat-stops-start](long-absent-seat-stops-start.md)
+- [long-outage-accuses](long-outage-accuses.md)
+- [longer-life-revives-local](longer-life-revives-local.md)
+- [lookup-misses-changes](lookup-misses-changes.md)
+- [lookup-outlives-outage](lookup-outlives-outage.md)
+- [lost-disk-hides-policy](lost-disk-hides-policy.md)
+- [lost-marks-forgotten: a second start forgot that the marks had been lost](lost-marks-forgotten.md)
+- [many-lifts-late](many-lifts-late.md)
+- [marked-page-lost: a liar's page and a power cut keep the mesh stale](marked-page-lost.md)
+- [meter-leaks](meter-leaks.md)
+- [missing-field-accuses](missing-field-accuses.md)
+- [A flow that moved to another router was not counted for two minutes](moved-flow-waits.md)
+- [mtr-is-a-scan](mtr-is-a-scan.md)
+- [narrow-detour](narrow-detour.md)
+- [network-called-allowed](network-called-allowed.md)
+- [never-fresh](never-fresh.md)
+- [never-repaired](never-repaired.md)
+- [new-hold-hides-quorum](new-hold-hides-quorum.md)
+- [new-hold-loses-proof: after a new hold, an older block had no accusers](new-hold-loses-proof.md)
+- [new-hold-shortens-renewals](new-hold-shortens-renewals.md)
+- [new-key-drops-local](new-key-drops-local.md)
+- [A new key in another file lost the allowlist](new-key-file-loses-allowlist.md)
+- [new-key-forgets-last-lift](new-key-forgets-last-lift.md)
+- [A rebuilt seat hid a change of the policy](new-key-hides-policy.md)
+- [new-key-on-old-backup-votes](new-key-on-old-backup-votes.md)
+- [new-key-revives-retry](new-key-revives-retry.md)
+- [An old backup overwrote a newer allowlist](new-key-then-backup-loses-allows.md)
+- [new-keys-cannot-write: new keys for most seats wrote nothing while one seat was down](new-keys-cannot-write.md)
+- [new-keys-forget-debts](new-keys-forget-debts.md)
+- [new-keys-set-time-back](new-keys-set-time-back.md)
+- [New keys left the mesh stale while one seat was down](new-keys-with-one-seat-down.md)
+- [new-keys-without-the-spool: a fault of the simulator](new-keys-without-the-spool.md)
+- [new-life-loses-renewals](new-life-loses-renewals.md)
+- [new-life-loses-waiting-lifts](new-life-loses-waiting-lifts.md)
+- [new-options-then-kill-posts-twice](new-options-then-kill-posts-twice.md)
+- [nfdump-double-count](nfdump-double-count.md)
+- [nfdump-json-taken-for-repeat](nfdump-json-taken-for-repeat.md)
+- [nfdump-mixed-rates](nfdump-mixed-rates.md)
+- [nfdump-odd-rate](nfdump-odd-rate.md)
+- [nfdump-scaled-counts](nfdump-scaled-counts.md)
+- [no-duration-is-an-instant](no-duration-is-an-instant.md)
+- [no-start-between-logs](no-start-between-logs.md)
+- [no-writes-in-partial-cut: a fresh node with few links could not write](no-writes-in-partial-cut.md)
+- [note-is-altered](note-is-altered.md)
+- [odd-name-stops-archiving: a file's name on the archive disk stopped all archiving](odd-name-stops-archiving.md)
+- [offers-expire-unasked](offers-expire-unasked.md)
+- [old-allowance: a suspended node signed a page that no holder would take](old-allowance.md)
+- [old-attack-shields-smears](old-attack-shields-smears.md)
+- [old-backup-ends-reads: a holder that knew itself restored still ended reads](old-backup-ends-reads.md)
+- [A restored data folder revived voided entries](old-backup-revives-policy.md)
+- [old-blocks-given-up](old-blocks-given-up.md)
+- [old-flows-dated-now](old-flows-dated-now.md)
+- [old-receipt-acknowledges: a 200 counted a disk that was long gone](old-receipt-acknowledges.md)
+- [A backup from before the upgrade undid `allow remove`](old-release-backup-revives-allow.md)
+- [old-retirements-bar-new-seat: a new seat waited for keys that were retired before it](old-retirements-bar-new-seat.md)
+- [old-roster-votes-replayed](old-roster-votes-replayed.md)
+- [old-strays-crowd-out-burst](old-strays-crowd-out-burst.md)
+- [old-template-after-restart](old-template-after-restart.md)
+- [one-archive-excuses-repair: one archive passed for three copies](one-archive-excuses-repair.md)
+- [one-connection-counts-twice](one-connection-counts-twice.md)
+- [one-fast-clock-among-reset](one-fast-clock-among-reset.md)
+- [one-new-key-ends-read: a new key among cut-off seats ended its old log early](one-new-key-ends-read.md)
+- [one-session-is-many-logins](one-session-is-many-logins.md)
+- [one-slow-clock-sets-time](one-slow-clock-sets-time.md)
+- [one-source-port-hides-attacks](one-source-port-hides-attacks.md)
+- [one-way-cut-ends-block](one-way-cut-ends-block.md)
+- [open-ports-hide-scan](open-ports-hide-scan.md)
+- [order-still-matters](order-still-matters.md)
+- [outage-at-high-port](outage-at-high-port.md)
+- [outage-drops-neighbours-verdict](outage-drops-neighbours-verdict.md)
+- [outbox-ignores-new-allow](outbox-ignores-new-allow.md)
+- [outcome-counts-twice](outcome-counts-twice.md)
+- [outcomes-block-renewal](outcomes-block-renewal.md)
+- [outcomes-keep-out-import](outcomes-keep-out-import.md)
+- [output-eats-dot-new](output-eats-dot-new.md)
+- [A command's output replaced a private key](output-replaces-key.md)
+- [over-rate](over-rate.md)
+- [padding-erases-saved-history](padding-erases-saved-history.md)
+- [page-on-no-disk](page-on-no-disk.md)
+- [past-watch-rounds-away: `why --at` missed a watch at exactly 1%](past-watch-rounds-away.md)
+- [pause-posts-old-records](pause-posts-old-records.md)
+- [paused-sensor-sees-flood](paused-sensor-sees-flood.md)
+- [ping-flood-no-type](ping-flood-no-type.md)
+- [ping-monitor-is-a-scan](ping-monitor-is-a-scan.md)
+- [piped-verdict-has-no-sources](piped-verdict-has-no-sources.md)
+- [policy-allow-flushes-at-start](policy-allow-flushes-at-start.md)
+- [policy-allow-forgotten](policy-allow-forgotten.md)
+- [A stolen policy key made nodes stale](policy-burst-stale.md)
+- [policy-change-returns](policy-change-returns.md)
+- [polls-take-no-detour: a node behind one neighbour could not find the end of a log](polls-take-no-detour.md)
+- [A proxy that shares one connection hid replicas](pooled-proxy-hides-replicas.md)
+- [A proof with another line ending is refused](poor-refusals.md)
+- [power-cut-logs-twice](power-cut-logs-twice.md)
+- [power-cut-rewinds-list](power-cut-rewinds-list.md)
+- [power-cut-strands-bans](power-cut-strands-bans.md)
+- [power-cut-then-rotation-skips](power-cut-then-rotation-skips.md)
+- [Three liars could hide an entry from a search](prefix-search.md)
+- [progress-in-every-claim](progress-in-every-claim.md)
+- [Behind a proxy, renewals let blocked packets pass](proxied-renewals-leak.md)
+- [put-back-author-hands-over: a restored author shortened its log for the new roster](put-back-author-hands-over.md)
+- [A machine that was put back to before the upgrade never wrote again](put-back-before-upgrade.md)
+- [quick-flood-is-one-sample](quick-flood-is-one-sample.md)
+- [quorums-of-time-zero](quorums-of-time-zero.md)
+- [quorums-push-out-debts](quorums-push-out-debts.md)
+- [random-order-scan](random-order-scan.md)
+- [rate-of-another-interface](rate-of-another-interface.md)
+- [rate-of-another-monitor](rate-of-another-monitor.md)
+- [rate-of-another-template](rate-of-another-template.md)
+- [rate-outside-its-scope](rate-outside-its-scope.md)
+- [read-error-deletes-journal: a passing read error deleted an intact journal](read-error-deletes-journal.md)
+- [The allows of a removed key came back](readded-key-allows-return.md)
+- [readers-stall-core](readers-stall-core.md)
+- [ready-but-not-writable](ready-but-not-writable.md)
+- [ready-then-503](ready-then-503.md)
+- [rebuilt-node-drops-allowed](rebuilt-node-drops-allowed.md)
+- [A rebuilt node erased its backup's allows](rebuilt-node-erases-backups-allows.md)
+- [The old machine's backup undid a rebuilt node's allowlist](rebuilt-then-backup-loses-allows.md)
+- [`recover` was taken with nobody in reach](recover-alone-not-refused.md)
+- [`recover` did nothing](recover-does-nothing.md)
+- [A recovered mesh could not end a read](recovered-mesh-reads-503.md)
+- [refill-brings-lifted-block](refill-brings-lifted-block.md)
+- [refill-given-up](refill-given-up.md)
+- [reflector-port-hides-datagrams](reflector-port-hides-datagrams.md)
+- [refused-post-blocks: a post that got 422 made a local block](refused-post-blocks.md)
+- [relayed-fresh](relayed-fresh.md)
+- [A renewed outcome did not name its first signers](renew-hides-signers.md)
+- [A renewal ended entries that the clocks disputed](renewal-ends-disputed-entries.md)
+- [A renewal hid what a stolen key had signed](renewal-launders-theft.md)
+- [renewal-undoes-removal](renewal-undoes-removal.md)
+- [renewals-lost](renewals-lost.md)
+- [renewed-policy-has-a-gap](renewed-policy-has-a-gap.md)
+- [repair-drops-idempotency-keys: repair kept pages and lost their keys](repair-drops-idempotency-keys.md)
+- [repeated-hour-is-skipped](repeated-hour-is-skipped.md)
+- [repeated-on-call-allow](repeated-on-call-allow.md)
+- [repeated-renewal-fills-policy](repeated-renewal-fills-policy.md)
+- [replaced-holder-backs-forgery: a holder's new key gave a forgery its majority](replaced-holder-backs-forgery.md)
+- [Replaced seats took the logs with them](replaced-seats-take-the-logs.md)
+- [report-accuses-private](report-accuses-private.md)
+- [A flood that changed routers was missed](rerouted-flood-is-hidden.md)
+- [resent-syn-counts-twice](resent-syn-counts-twice.md)
+- [reset-skips-changes](reset-skips-changes.md)
+- [restart-after-rotation-forgets](restart-after-rotation-forgets.md)
+- [restart-behind-one-link](restart-behind-one-link.md)
+- [restart-behind-two-links](restart-behind-two-links.md)
+- [restart-counts-blocks-again](restart-counts-blocks-again.md)
+- [restart-drops-neighbours-verdict](restart-drops-neighbours-verdict.md)
+- [A restart forgot the farewells of retired seats](restart-forgets-farewells.md)
+- [restart-forgets-old-votes](restart-forgets-old-votes.md)
+- [restart-forgets-traces](restart-forgets-traces.md)
+- [restart-gives-old-until](restart-gives-old-until.md)
+- [restart-in-burst-runs-out-of-memory](restart-in-burst-runs-out-of-memory.md)
+- [restart-sweeps-too-soon](restart-sweeps-too-soon.md)
+- [restart-takes-untold-for-told](restart-takes-untold-for-told.md)
+- [restart-unmarks-waiting-lift](restart-unmarks-waiting-lift.md)
+- [restated-local-lost: a restated verdict made no local block](restated-local-lost.md)
+- [restored-backup-ignored: a backup beside a newer store was never read](restored-backup-ignored.md)
+- [retire-while-fetching: a roster took a log's only copies while its other holders fetched](retire-while-fetching.md)
+- [retired-as-a-cut-begins: a retired author was taken to have stopped](retired-as-a-cut-begins.md)
+- [A retired site lost its last entries](retired-site-loses-entries.md)
+- [retirement-erases-debts](retirement-erases-debts.md)
+- [A retirement hid a change of the policy](retirement-hides-policy.md)
+- [retirement-ignores-keepers: a roster could retire a log's only running holders](retirement-ignores-keepers.md)
+- [retirement-makes-forgery-final: a thief led the seats that stayed to displace an acknowledged page](retirement-makes-forgery-final.md)
+- [retries-spend-the-budget](retries-spend-the-budget.md)
+- [reweigh-unmarks-waiting-lift](reweigh-unmarks-waiting-lift.md)
+- [rig-falls-behind: the rig's test fails on a full machine (open)](rig-falls-behind.md)
+- [right-repeat-punished](right-repeat-punished.md)
+- [rights-late](rights-late.md)
+- [ring-certifies-nothing](ring-certifies-nothing.md)
+- [rosters-in-a-row](rosters-in-a-row.md)
+- [New keys for all seats emptied the logs](rotate-all-empties-logs.md)
+- [rotate-all-loses-newest-blocks](rotate-all-loses-newest-blocks.md)
+- [New keys for most seats stopped the mesh](rotate-most-stops-mesh.md)
+- [rotten-claim-drops-all-blocks](rotten-claim-drops-all-blocks.md)
+- [A damaged list of receipts ended a read](rotten-kept-pages-ends-read.md)
+- [rotten-policy-passes-for-empty](rotten-policy-passes-for-empty.md)
+- [rotten-value-forgotten: the scrub dropped a rotten value](rotten-value-forgotten.md)
+- [row-marks-dropped](row-marks-dropped.md)
+- [rule-change](rule-change.md)
+- [sample-ack: an island of under half could acknowledge](sample-ack.md)
+- [sampled-spray-is-a-stream](sampled-spray-is-a-stream.md)
+- [saved-debt-ends-block](saved-debt-ends-block.md)
+- [Seats that were put off counted at once](schedule-seats-count-at-once.md)
+- [search-complete-in-a-cut: a search ended where the node had stopped hearing](search-complete-in-a-cut.md)
+- [search-gives-other-entries: a search gave pages of another branch](search-gives-other-entries.md)
+- [The disk was searched again for each late outcome](searches-back-to-back.md)
+- [second-outage-revives-blocks](second-outage-revives-blocks.md)
+- [second-renewal-ends-allow](second-renewal-ends-allow.md)
+- [sensor-hangs-in-an-answer](sensor-hangs-in-an-answer.md)
+- [settling-drops-acknowledged-guest](settling-drops-acknowledged-guest.md)
+- [sflow-every-packet](sflow-every-packet.md)
+- [shared-archive: a shared archive folder took every copy of a page](shared-archive.md)
+- [One list freed a network that another still named](shared-list-network.md)
+- [shared-mistake-kept-as-opinion](shared-mistake-kept-as-opinion.md)
+- [shared-mistake-sinks-first](shared-mistake-sinks-first.md)
+- [short-drip](short-drip.md)
+- [short-of-cpu](short-of-cpu.md)
+- [short-udp-flood](short-udp-flood.md)
+- [silence-silences-alerts](silence-silences-alerts.md)
+- [silent-seat-bars-takeover: after many new keys, one silent seat hid the old logs' ends](silent-seat-bars-takeover.md)
+- [six-tabs](six-tabs.md)
+- [slices-miss-syn-flood](slices-miss-syn-flood.md)
+- [slow-catch-up-at-size: a node that had been slow for 15 s stayed stale for most of a minute](slow-catch-up-at-size.md)
+- [slow-clock-revives-local](slow-clock-revives-local.md)
+- [slow-final-before-a-fork: the pages before a fork took minutes to turn final](slow-final-before-a-fork.md)
+- [Nodes that were short of CPU still signed pages too often](slow-pages-too-close.md)
+- [slow-reads-freeze-node: one read of a log stopped a node with a slow disk](slow-reads-freeze-node.md)
+- [slow-receipts-stop-checks: a slow witness escaped the spot checks](slow-receipts-stop-checks.md)
+- [slow-refill](slow-refill.md)
+- [slow-relay](slow-relay.md)
+- [A quick replica took the renewals of a slow one](slow-replica-misses-renewals.md)
+- [snapshot-fork: two restored machines can acknowledge a number twice](snapshot-fork.md)
+- [A new key on a snapshot hid a change of the policy](snapshot-hides-policy.md)
+- [spared-scan-counts-as-told](spared-scan-counts-as-told.md)
+- [Sparse rights were counted without a pause](sparse-rights-never-rest.md)
+- [split-hidden-at-holders: no local read gave a split log's acknowledged entries](split-hidden-at-holders.md)
+- [split-page-forgotten: a power cut took the hashes that prove an acknowledged page](split-page-forgotten.md)
+- [split-unreadable, no-known-end: a stolen key made acknowledged entries unreadable](split-unreadable.md)
+- [stale-answers-unmarked](stale-answers-unmarked.md)
+- [A stale draft stranded a node](stale-draft-strands-node.md)
+- [A stale draft undid a roster](stale-draft-undoes-roster.md)
+- [stale-for-26-s](stale-for-26-s.md)
+- [stale-in-a-cut-after-restart](stale-in-a-cut-after-restart.md)
+- [stale-node-voids-policy](stale-node-voids-policy.md)
+- [stale-policy-passes-for-empty](stale-policy-passes-for-empty.md)
+- [stale-sampling-rate](stale-sampling-rate.md)
+- [stall-in-repair-ends-writes: a stall of 8 s during repair ended all writes until a restart](stall-in-repair-ends-writes.md)
+- [start-accuses-allowed](start-accuses-allowed.md)
+- [The status failed at a wiped node that had kept a guest's log](status-500-for-unknown-guest.md)
+- [stop-drops-last-verdicts](stop-drops-last-verdicts.md)
+- [strangers-cut-bouncers](strangers-cut-bouncers.md)
+- [suspension-guess](suspension-guess.md)
+- [swept-too-soon](swept-too-soon.md)
+- [syn-window-is-a-minute](syn-window-is-a-minute.md)
+- [syslog-loses-lines](syslog-loses-lines.md)
+- [syslog-repeats-for-ever](syslog-repeats-for-ever.md)
+- [A collector that resets idle connections got every line for ever](syslog-reset-repeats.md)
+- [taxii-filter-hangs-api](taxii-filter-hangs-api.md)
+- [taxii-ids-change-at-restart](taxii-ids-change-at-restart.md)
+- [taxii-revokes-live-blocks](taxii-revokes-live-blocks.md)
+- [time-goes-back](time-goes-back.md)
+- [token-blames-node](token-blames-node.md)
+- [total-counts-are-added](total-counts-are-added.md)
+- [true-proof-fails: the proof of a renewed block named its first accusers](true-proof-fails.md)
+- [tunnelled-records-count-as-proof](tunnelled-records-count-as-proof.md)
+- [two-exporters-one-address](two-exporters-one-address.md)
+- [A wiped sponsor gave a guest's place twice](two-guests-one-place.md)
+- [two-interfaces-double-tries](two-interfaces-double-tries.md)
+- [Two rosters had one version](two-rosters-one-version.md)
+- [two-routers-double-count](two-routers-double-count.md)
+- [two-routers-hide-flood](two-routers-hide-flood.md)
+- [two-streams-are-a-flood](two-streams-are-a-flood.md)
+- [two-timeouts-double-a-stream](two-timeouts-double-a-stream.md)
+- [udp-answers-are-a-scan](udp-answers-are-a-scan.md)
+- [uneven-archives-excuse-repair: one node's longer archive excused the others' copies](uneven-archives-excuse-repair.md)
+- [unlearnt-seats: new seats held up a retirement while others were away](unlearnt-seats.md)
+- [unmounted-archive-not-refused: a node still archived under a mount point](unmounted-archive-not-refused.md)
+- [unproved-before-a-gap: refuted](unproved-before-a-gap.md)
+- [unreachable-counts-as-answer](unreachable-counts-as-answer.md)
+- [unread-at-1000: after a restart of all, reads of acknowledged entries failed](unread-at-1000.md)
+- [unreadable-disks-end-refill](unreadable-disks-end-refill.md)
+- [unreadable-passes-for-searched: a search and a repair took unreadable pages for absent](unreadable-passes-for-searched.md)
+- [A failed renewal undid removals in a policy that was over half full](unrenewed-removals.md)
+- [unsaved-claims-void-history](unsaved-claims-void-history.md)
+- [until-lags-at-size](until-lags-at-size.md)
+- [A crash in the upgrade could leave seats without marks (refuted)](upgrade-crash-loses-marks.md)
+- [upgrade-hides-pages-before-split: after the upgrade, the entries before a split stayed unreadable](upgrade-hides-pages-before-split.md)
+- [upgrade-losses](upgrade-losses.md)
+- [An upgrade waited for the founders](upgrade-needs-founders.md)
+- [An upgrade shortened blocks](upgrade-shortens-blocks.md)
+- [An upgrade after new keys waited for every seat](upgrade-stale-after-new-keys.md)
+- [verify-ignores-threshold](verify-ignores-threshold.md)
+- [verify-skips-a-mark](verify-skips-a-mark.md)
+- [A change that a roster had voided was confirmed](voided-change-confirmed.md)
+- [A voided entry that was still in force could not be removed](voided-entry-cannot-be-removed.md)
+- [voided-outcomes-return](voided-outcomes-return.md)
+- [vote-drip](vote-drip.md)
+- [waiting-clears-delay-lifts](waiting-clears-delay-lifts.md)
+- [waiting-lift-forgotten](waiting-lift-forgotten.md)
+- [waiting-lift](waiting-lift.md)
+- [weightless-seats-certify](weightless-seats-certify.md)
+- [weightless-seats-set-time](weightless-seats-set-time.md)
+- [why-at-differs](why-at-differs.md)
+- [why-incomplete: `why` could miss a block's accusers](why-incomplete.md)
+- [why-trusts-failed-disk: a holder that could not read called its scan complete](why-trusts-failed-disk.md)
+- [A range that did not fit held up those that did](wide-range-holds-up-expansion.md)
+- [wipe-forgets-unanswered](wipe-forgets-unanswered.md)
+- [wipe-restates-acknowledged](wipe-restates-acknowledged.md)
+- [wiped-majority](wiped-majority.md)
+- [witnesses-say-archived: lying witnesses made a wiped node say `repaired`](witnesses-say-archived.md)
+- [xff-escape](xff-escape.md)
+- [xff-overwrite-frames](xff-overwrite-frames.md)
+- [xff-overwrite-raw-rule](xff-overwrite-raw-rule.md)
+- [young-lift-not-saved](young-lift-not-saved.md)
+- [zeekctl-archive-skipped](zeekctl-archive-skipped.md)

@@ -11,3 +11,11 @@
 **Test.** `SavedHistoryTest`
 
 **Cost.** With both folders failed at over 40% of the seats, the mesh says `stale`.
+
+## The window
+
+The case came back once claims were quicker: 3 of 4 runs failed. A seat's data folder had failed, but it had written nothing beside its key since, and so still voted.
+
+**Fix.** Once its data folder fails, a seat writes beside its key, and votes again only when that has synced. The case then held in 5 of 5 runs.
+
+**Left, as unsynced-vote-forgotten.** A seat that loses power, or whose disk fails just after its vote, still forgets it. A sync before each vote would not do: an endorsement is not yet a certificate, so a start could not show its block. Nodes would have to wait until W seats name the certificate as synced, which is one more round for every block.

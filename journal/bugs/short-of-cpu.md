@@ -30,3 +30,24 @@ Counted from the 200, no late block or lift was at a fresh node either. No node 
 Every report now has these counts, as `at_fresh_nodes` and `at_fresh_nodes_from_200`. Nodes are asked once a second, so a shorter spell of `fresh` can be missed, and one that gives no answer in 3 s counts as not fresh.
 
 [Congestion control](../congestion.md) has since made such a mesh later by less.
+
+## A node that is slow to say stale
+
+In [one run of `burst --nodes 7`](../votes-first.md#runs), with a node held by signals to 40% of its CPU, the count from the 200 was 6 blocks and a lift. Its polls were not kept.
+So we played it six times at 36% or 40%, with three seeds, on a crowded machine. A copy of the driver kept each question and answer of that node, and asked again 0.4 s after each. It also judged once more with **every** verdict counted from its 200.
+
+| run | the judge's count | with every 200 | the longest that a `fresh` answer lacked what a prompt node showed |
+|---|--:|--:|--:|
+| four of them | 0 | 0 | 7.5 s |
+| 36%, seed 1 | 11 | 0 | 6.6 s |
+| 40%, seed 3 | 17 | 0 | 6.7 s |
+
+In the first of those two, the deadlines fell between 67.3 and 67.7 s. The node last said `fresh` at 65.2 s. Its next answer was `stale`, and took 3 s. In the second they began at 72.2 s, and it last said `fresh` at 69.2 s.
+
+The judge errs in three ways, all against the node:
+
+- It takes a node for `fresh` until a second before its next answer. A starved node's answers are up to 4 s apart.
+- It keeps the time of a 200 only if that took over 3 s. Other verdicts count from when they were due.
+- Outside a node's spells of not being `fresh`, it keeps one timeline for the whole host. So the second run blamed a prompt node, which had the block after a second.
+
+The judge is unchanged, since each cure makes it count less, and the second needs every 200 in the recording. The first run fits the first two errors, but that cannot be shown without its polls.

@@ -11,3 +11,5 @@
 **Test.** `LinkTest.aKeepAliveIsDueAfterASecondEvenIfThatHadOneTick`, `SlowReplicationTest.anAuthorThatIsBehindAsksNobodyAgainWhileEnoughReceiptsWaitToBeRead`, `OvertakenNodeTest`.
 
 **Cost.** A node that skips gives up its watermark at 5 s behind, not at 9.5, and its peers serve the refill. [A part is still open.](../slow-node-at-size.md#what-is-left)
+
+**Later.** By `e88e9cec`, after [votes came first](../votes-first.md), the simulated node among 40 is whole within 20 s after each of six spells. So that test has lost its mark. Which commit did it is not traced, and the time among 3,000 was not measured again, so the known issue stays.

@@ -87,9 +87,11 @@ def main(m):
     say(why.get("summary"), done.stderr)
 
     m.start([away])
+    need(wait(60, away.ready), "not ready")
+    minutes(m, nodes, 2)  # it believes only the time that it has run itself
 
     def outside_spool():
-        """A start can spool old pages anew, for the 12 minutes that any page stays there."""
+        """A start can spool old pages anew, for the quarter of an hour that any page stays there."""
         return [file for file in on_disk(away, OLD) if "/heard/" not in file]
     wait(150, lambda: away.read(author.id)[0] == 410 and not outside_spool(), 5)
     expect("files of the seat that was away", outside_spool(), [])
@@ -105,6 +107,9 @@ def main(m):
     reads("with new disks, after a crash of all", nodes)
     minutes(m, nodes, 15)
     reads("under no retention", nodes)
+    for _ in range(5):  # the spool ages by the mesh's progress, which leaves out each outage
+        if on_disk(away, OLD):
+            minutes(m, nodes, 1)
     expect("files with expired entries at the end", {n: files for n in nodes if (files := on_disk(n, OLD))}, {})
     expect("the next post", idle.logged(["45.79.1.0/24"])["first_seq"], 4)
     expect("warnings of loss", [line for n in nodes for line in n.output().splitlines() if "missing" in line or "cannot tidy" in line], [])

@@ -1,6 +1,5 @@
 package repmesh.core;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -12,6 +11,7 @@ import repmesh.core.bytes.Hash;
 import repmesh.core.certification.Certification;
 import repmesh.core.certification.Claim;
 import repmesh.core.credibility.Credibility;
+import repmesh.core.credibility.LateOutcome;
 import repmesh.core.decision.Decisions;
 import repmesh.core.decision.state.State;
 import repmesh.core.evidence.Stance;
@@ -22,10 +22,10 @@ import repmesh.core.explain.Question;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.gossip.GossipMessage;
 import repmesh.core.gossip.Item;
+import repmesh.core.gossip.PagePace;
 import repmesh.core.guest.GuestPlaces;
 import repmesh.core.handover.Handover;
 import repmesh.core.host.Diagnostics;
-import repmesh.core.host.Every;
 import repmesh.core.host.Machine;
 import repmesh.core.host.PeerLinks;
 import repmesh.core.host.Peers;
@@ -33,7 +33,6 @@ import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.log.Heartbeat;
-import repmesh.core.log.LogRetention;
 import repmesh.core.log.PackedEntries;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
@@ -52,7 +51,6 @@ import repmesh.core.membership.SavedMembership;
 import repmesh.core.outcome.LateOutcomes;
 import repmesh.core.policy.Policy;
 import repmesh.core.replication.Outcome;
-import repmesh.core.replication.PagePace;
 import repmesh.core.replication.Replication;
 import repmesh.core.replication.finality.Checkpoint;
 import repmesh.core.replication.finality.Finality;
@@ -77,7 +75,6 @@ import repmesh.core.status.SyncStatus;
 import repmesh.core.sync.Ceilings;
 import repmesh.core.sync.Freshness;
 import repmesh.core.table.Salt;
-import repmesh.core.time.Doubt;
 import repmesh.core.time.MeshClock;
 
 /**
@@ -93,6 +90,9 @@ public final class MeshCore {
     void changed(Prefix prefix, State from, State to);
 
     void conditionChanged(Condition condition);
+
+    /** What has been told so far keeps the node fresh for so long, if it is positive. */
+    default void freshFor(long millis) {}
 
     /** Once, when {@link #hasCaughtUp} turns true. */
     void caughtUp();
@@ -140,9 +140,7 @@ public final class MeshCore {
   private final Inquiries inquiries;
   private final LateOutcomes lateOutcomes;
   private final Rules rules;
-  private final Every expiryReviews = new Every(Timing.PROMISE_MILLIS);
   private BiConsumer<Page, List<Entry>> pageListener = (_, _) -> {};
-  private boolean wasFreshAtExpiryReview;
   private long tickDueMillis;
   private long signedUptimeMillis = Integer.MIN_VALUE;
   private long confidenceHeard;
@@ -205,7 +203,7 @@ public final class MeshCore {
             this::horizonMillis,
             new Heard());
 
-    pace = new PagePace(gossip::congestedGapMillis);
+    pace = gossip.pace();
     router = new Router(machine, peers, membership, clock, gossip, runKeys, diagnostics);
     guestPlaces = new GuestPlaces(machine, peers, membership, router);
     finality =
@@ -303,6 +301,7 @@ public final class MeshCore {
     if (isTick) {
       tickDueMillis = (uptimeMillis / Timing.TICK_MILLIS + 1) * Timing.TICK_MILLIS;
       tick();
+      tickDueMillis += Timing.TICK_MILLIS * ticksToSkip(clock.uptimeMillis() - uptimeMillis);
       hasMore = true;
     }
     long dueMillis = Math.min(replication.poll(), tickDueMillis);
@@ -311,7 +310,7 @@ public final class MeshCore {
     }
     dueMillis = Math.min(dueMillis, gossip.poll());
     // A step first waits for the filing, which a late node had better overlap with its reading.
-    if (hasMore || peers.backlogMillis() <= Timing.TICK_MILLIS) {
+    if (hasMore || gossip.isBusyWithVotes() || peers.backlogMillis() <= Timing.TICK_MILLIS) {
       hasMore = pool.step();
     }
     dueMillis = Math.min(dueMillis, Math.min(certification.poll(), router.poll()));
@@ -385,20 +384,19 @@ public final class MeshCore {
     storedLogs.read(reporter, fromSeq, limit, local, done);
   }
 
-  /** Entries from before this time are no longer kept. 0 if none has expired. */
+  /** Entries from before this time may be gone. 0 if none has expired. */
   public long expiredBeforeMillis() {
     return storedLogs.expiredBeforeMillis();
   }
 
-  /** Throws {@code RefusedException} if entries of that time may have expired at other nodes. */
-  public void requireKeptSince(long millis) {
-    RefusedException.unless(
-        millis >= expiredBeforeMillis(),
-        "verdicts from before %s have expired, so no outcome may begin earlier"
-            .formatted(Instant.ofEpochMilli(expiredBeforeMillis())));
-    RefusedException.unless(
-        wasFreshAtExpiryReview || LogRetention.millis(roster().roster()) == LogRetention.FOR_GOOD,
-        "this node does not know yet which verdicts have expired; try again once it has been fresh for 10 s");
+  /** Comes before {@link #requireVerdictsFor}, which may otherwise refuse. Answers once. */
+  public void learnExpiry(Runnable done) {
+    storedLogs.learnExpiry(done);
+  }
+
+  /** Throws {@code RefusedException} if verdicts that those judge may have expired anywhere. */
+  public void requireVerdictsFor(List<LateOutcome> outcomes) {
+    lateOutcomes.requireVerdictsFor(outcomes);
   }
 
   /** The page up to which this node knows that a log can no longer change. */
@@ -671,6 +669,12 @@ public final class MeshCore {
     return sections.with(Sections.Tag.CEILING, ceilings.ceilingSection());
   }
 
+  /** A tick walks every seat, so a late node gives ticks about an eighth of its time. */
+  private long ticksToSkip(long tookMillis) {
+    int mostTicks = gossip.isBusyWithVotes() ? 5 : gossip.isBehind() ? 2 : 0;
+    return Math.min(8 * tookMillis / Timing.TICK_MILLIS, mostTicks);
+  }
+
   private void tick() {
     clock.tick();
     membership.tick(clock.nowMillis(), clock.isKnown());
@@ -698,24 +702,9 @@ public final class MeshCore {
     lateOutcomes.tick(
         condition() == Condition.FRESH, gossip.isBehind(), gossip.congestedGapMillis() > 0);
     inquiries.tick(condition() == Condition.FRESH);
-    if (expiryReviews.isDue(clock.uptimeMillis())) {
-      reviewExpiry();
-    }
-  }
-
-  /**
-   * Only a fresh node knows the roster, the blocks and the outcomes. Clocks can only hold it back.
-   */
-  private void reviewExpiry() {
-    Doubt doubt = clock.widestDoubt();
-    long certifiedMillis =
-        certification.newestTurnMillis()
-            - Math.max(doubt.gainedMillis(), doubt.firstGainedMillis());
-    long heldFromMillis = certification.heldFromMillis() - rules.lifeMillis();
-    wasFreshAtExpiryReview = condition() == Condition.FRESH;
-    storedLogs.reviewExpiry(
-        Math.min(certifiedMillis, clock.byClocksMillis()),
-        wasFreshAtExpiryReview ? Math.min(heldFromMillis, lateOutcomes.judgedFromMillis()) : 0);
+    storedLogs.expire(
+        Math.min(
+            certification.heldFromMillis() - rules.lifeMillis(), lateOutcomes.judgedFromMillis()));
   }
 
   /** Comes after any page that is due, since each heartbeat costs every node a signature. */
@@ -727,10 +716,12 @@ public final class MeshCore {
         finality.hasUrgentEndorsement()
             ? pace.stretched(Timing.pageMillis(membership.inForce().seatCount()))
             : pace.heartbeatMillis();
-    // A page is heard only once it is synced, and stands for a heartbeat for a moment before.
+    // A page is heard only once it is synced, and stands for a heartbeat for a moment before. In a
+    // late mesh that takes longer, and a heartbeat beside each page would keep it late.
+    long syncMillis = Math.min(gapMillis, Timing.TICK_MILLIS + pace.stretched(0));
     boolean isSilent =
         silenceMillis(peers.self()) > gapMillis
-            && clock.uptimeMillis() - signedUptimeMillis > Math.min(gapMillis, Timing.TICK_MILLIS);
+            && clock.uptimeMillis() - signedUptimeMillis > syncMillis;
     if (clock.isKnown() && (hasNews || !hasNamedRunKey || isSilent)) {
       hasNamedRunKey = true;
       gossip.publish(
@@ -754,11 +745,12 @@ public final class MeshCore {
   /** An idle node has no page that goes unstored, so only silence shows that a post would fail. */
   private boolean hearsWriteQuorum() {
     Roster inForce = membership.inForce();
+    long sinceMillis = Math.max(Timing.NEVER + 1, clock.nowMillis() - Timing.PROMISE_MILLIS);
     long heard =
-        inForce.seats().stream()
-            .filter(seat ->
-                seat.number() == peers.self()
-                    || silenceMillis(seat.number()) <= Timing.PROMISE_MILLIS)
+        inForce
+            .seatNumbers()
+            .intStream()
+            .filter(seat -> seat == peers.self() || gossip.newestMillis(seat) >= sinceMillis)
             .count();
     return heard >= LogQuorums.of(inForce).toProve();
   }
@@ -818,7 +810,11 @@ public final class MeshCore {
     @Override
     public boolean isReadyFor(Roster next) {
       Roster present = membership.inForce();
-      return freshness.hasMet(present)
+      // Sealed seats state no watermark, so changes in a row would make the mesh stale.
+      boolean hasRested =
+          !membership.isSealed() && freshness.meshWatermarkMillis() >= membership.changedMillis();
+      return (hasRested || !freshness.isCurrent())
+          && freshness.hasMet(present)
           && freshness.hasHadTimeToCertify()
           && (present.seatsNotIn(next) <= Math.max(1, present.liarsAtMost())
               || !storedLogs.isFetching());

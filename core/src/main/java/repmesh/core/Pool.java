@@ -12,6 +12,7 @@ import repmesh.core.decision.RecalledVerdicts;
 import repmesh.core.decision.ReviewQueue;
 import repmesh.core.decision.state.State;
 import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Disk;
 import repmesh.core.host.Every;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
@@ -43,7 +44,7 @@ final class Pool implements Certification.Listener {
   private final Freshness freshness;
   private final MeshCore.Listener listener;
   private final Certification certification;
-  private final Every scoringWhileBehind = new Every(Timing.TICK_MILLIS);
+  private final Every scoringWhileBehind = new Every(4 * Timing.TICK_MILLIS);
   private final Decisions decisions;
   private final FirstTries firstTries;
   private final RecalledVerdicts recalled;
@@ -82,7 +83,8 @@ final class Pool implements Certification.Listener {
     certification =
         new Certification(
             machine, rules, peers, signatures, membership, clock, gossip, freshness, this);
-    decisions = new Decisions(self, rules, certification, clock, salt, this::announce);
+    Disk keyDisk = machine.keyFolder().history();
+    decisions = new Decisions(self, rules, certification, clock, keyDisk, salt, this::announce);
     var pages = new PageStore(machine.disk().vault());
     var formerLife = new FormerLife(machine.disk(), rules.lifeMillis());
     recalled =
@@ -188,6 +190,7 @@ final class Pool implements Certification.Listener {
         && (condition() == Condition.FRESH || !decisions.isBehindThePolicy())
         && (!hasBacklog() || (condition() == Condition.FRESH && !freshness.mayDecideAsTheMesh()))) {
       freshness.conclude(!decisions.hasUnsureBlock());
+      listener.freshFor(freshness.status().freshUntilMillis() - clock.nowMillis());
     }
     noteCatchingUp(isTallied);
   }
@@ -195,16 +198,18 @@ final class Pool implements Certification.Listener {
   /** Does a few milliseconds of work, and tells whether there is more. */
   boolean step() {
     // What is known goes before what may yet be found. Each tick still tallies.
-    boolean hasMore = (mayDecide() && hasBacklog()) || tally();
+    boolean hasMore =
+        (mayDecide() && hasBacklog() && !awaitsClosing()) || gossip.isBusyWithVotes() || tally();
     if (mayDecide()) {
       decide(!hasMore);
       decisions.reviewOverdue(!hasMore);
       hasMore |= decisions.step();
       expireFreshness();
-      hasMore |= recalled.hasMore() || hasBacklog();
+      hasMore |= recalled.hasMore() || (hasBacklog() && !awaitsClosing());
     }
     boolean isScoring =
         clock.isKnown()
+            && !gossip.isBusyWithVotes()
             && (!gossip.isBehind() || scoringWhileBehind.isDue(clock.nowMillis()))
             && certification.credibility().step(clock.nowMillis(), freshness.isWhole());
     return hasMore || isScoring;
@@ -219,6 +224,11 @@ final class Pool implements Certification.Listener {
 
   private boolean hasBacklog() {
     return !changed.isEmpty() || decisions.hasOverdue();
+  }
+
+  /** One part of a closing may have a block, and another its lift. */
+  private boolean awaitsClosing() {
+    return certification.isTakingAClosing() && condition() == Condition.STALE;
   }
 
   /** The saved history is told while this is still being built. */
@@ -249,12 +259,14 @@ final class Pool implements Certification.Listener {
         recalled.startOver();
       }
     }
-    changed.step(prefix -> {
-      if (!hasKnownTheTime) {
-        guessed.add(prefix);
-      }
-      decisions.review(prefix, isTallied);
-    });
+    if (!awaitsClosing()) {
+      changed.step(prefix -> {
+        if (!hasKnownTheTime) {
+          guessed.add(prefix);
+        }
+        decisions.review(prefix, isTallied);
+      });
+    }
     recalled.step();
     hasOwnVerdicts =
         hasOwnVerdicts

@@ -52,6 +52,11 @@ record Announcer(
   }
 
   @Override
+  public void freshFor(long millis) {
+    events.freshFor(millis);
+  }
+
+  @Override
   public void reached(Prefix prefix, Milestone milestone) {
     milestones.reached(prefix, milestone);
   }

@@ -11,8 +11,8 @@ import repmesh.core.host.Worker;
 
 /** Runs a busy core's tasks on a second thread. Those of a quiet one are left to its own. */
 public final class ThreadWorker implements Worker {
-  /** Waking a thread costs about as much as a task. */
-  private static final int TASKS_PER_WAKE = 32;
+  /** Waking a thread costs about as much as ten tasks. */
+  private static final int TASKS_PER_WAKE = 64;
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Executor thread = spareThread();

@@ -1,7 +1,9 @@
 package repmesh.cli.lab;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -82,6 +84,12 @@ final class RigOptions {
   @Option(names = "--jvm-flag", paramLabel = "FLAG", description = "For the node's JVM.")
   private List<String> jvmFlags = new ArrayList<>();
 
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "For the node's config. The simulated seats keep its page_gap_ms too.")
+  private Map<String, String> settings = new LinkedHashMap<>();
+
   // Shows what an open console costs: 0.61 and 0.57 core with it, 0.60 and 0.58 without. Off, since
   // the benchmark has no console. Use it after changing one. journal/console.md.
   @Option(names = "--console", description = "Keep a console's requests going to the node.")
@@ -103,6 +111,7 @@ final class RigOptions {
               : new Throttle(throttleAtSeconds, throttleSeconds, throttleCores),
           core,
           jvmFlags,
+          settings,
           console);
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), String.valueOf(e.getMessage()), e);

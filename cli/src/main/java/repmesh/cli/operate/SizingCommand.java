@@ -11,7 +11,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import repmesh.cli.print.Result;
 import repmesh.cli.print.Table;
-import repmesh.core.replication.PagePace;
+import repmesh.core.gossip.PagePace;
 import repmesh.core.roster.Roster;
 
 /** {@code repmesh sizing}: what to buy for each node. */

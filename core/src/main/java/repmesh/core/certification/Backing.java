@@ -1,6 +1,5 @@
 package repmesh.core.certification;
 
-import java.util.BitSet;
 import java.util.List;
 import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Roster;
@@ -38,7 +37,7 @@ enum Backing {
     };
   }
 
-  BitSet in(SeatSupport support) {
+  long[] in(SeatSupport support) {
     return switch (this) {
       case TRUE -> support.vouched();
       case LISTED, COUNTED -> support.counted();

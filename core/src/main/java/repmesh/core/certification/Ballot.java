@@ -1,17 +1,16 @@
 package repmesh.core.certification;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.certification.SeatVouchers.Voucher;
 import repmesh.core.evidence.Weights;
@@ -28,41 +27,6 @@ final class Ballot {
 
   private static final int SIGNED_HEAD_BYTES = 64;
 
-  private static final class Count {
-    private static final List<Backing> ALL = List.of(Backing.values());
-
-    final Roster roster;
-    private final SignerCount[] counters = new SignerCount[ALL.size()];
-
-    Count(Roster roster, int findings) {
-      this.roster = roster;
-      Arrays.setAll(
-          counters, each -> new SignerCount(findings, roster, ALL.get(each).seats(roster)));
-    }
-
-    /** Tells whether more may be certified now. */
-    boolean add(SeatSupport support, boolean hasForked) {
-      boolean certifiesMore = false;
-      for (int each = 0; each < counters.length; each++) {
-        BitSet mask = ALL.get(each).in(support);
-        if (!mask.isEmpty() && counters[each].add(mask, hasForked)) {
-          certifiesMore |= Backing.CERTIFYING.contains(ALL.get(each));
-        }
-      }
-      return certifiesMore;
-    }
-
-    BitSet with(Backing backing) {
-      return counters[backing.ordinal()].enough();
-    }
-
-    BitSet certified() {
-      var certified = new BitSet();
-      Backing.CERTIFYING.forEach(backing -> certified.or(with(backing)));
-      return certified;
-    }
-  }
-
   private final Claim claim;
   private final long openedUptimeMillis;
   private final IntPredicate hasForked;
@@ -70,7 +34,7 @@ final class Ballot {
   private SeatVouchers vouchers;
 
   /** For the roster last asked about. */
-  private @Nullable Count count;
+  private @Nullable SignerCount count;
 
   private long raisedMillis;
 
@@ -154,7 +118,7 @@ final class Ballot {
     long[] sums = new long[findings.length()];
     ObjLongConsumer<SeatSupport> add =
         (support, weight) ->
-            support.counted().stream()
+            BitSet.valueOf(support.counted()).stream()
                 .takeWhile(finding -> finding < sums.length)
                 .forEach(finding -> sums[finding] += weight);
     long[] ofUsual = new long[usual.size()];
@@ -180,7 +144,7 @@ final class Ballot {
     if (!unanimous.isEmpty()) {
       return unanimous.stream().map(Voucher::heartbeat).toList();
     }
-    var count = new Count(roster, claim.findingCount());
+    var count = new SignerCount(claim.findingCount(), roster);
     Iterator<List<Voucher>> seats =
         seatedIn(roster)
             .mapToObj(vouchers::of)
@@ -190,7 +154,7 @@ final class Ballot {
     while (!count.certified().equals(certified)) {
       List<Voucher> ofSeat = seats.next();
       int seat = ofSeat.getFirst().heartbeat().reporter();
-      count.add(vouchers.supportOf(seat), hasForked.test(seat));
+      count.add(SeatSupport.NONE, vouchers.supportOf(seat), hasForked.test(seat));
       ofSeat.forEach(voucher -> heartbeats.add(voucher.heartbeat()));
     }
     return heartbeats;
@@ -203,8 +167,8 @@ final class Ballot {
   List<Heartbeat> takePart(Roster roster, BitSet wanted) {
     BitSet first = wanted.get(0, wanted.nextSetBit(0) + 1);
     List<Voucher> part = shortestProof(roster, first);
-    var count = new Count(roster, claim.findingCount());
-    part.forEach(voucher -> count.add(voucher.support(), isOfAForker(voucher)));
+    var count = new SignerCount(claim.findingCount(), roster);
+    part.forEach(voucher -> count.add(SeatSupport.NONE, voucher.support(), isOfAForker(voucher)));
     wanted.andNot(first);
     wanted.andNot(part.isEmpty() ? (BitSet) wanted.clone() : count.certified());
     return part.stream().map(Voucher::heartbeat).toList();
@@ -221,23 +185,25 @@ final class Ballot {
   }
 
   private List<Voucher> shortestProof(Roster roster, BitSet findings, Backing backing) {
-    Comparator<Voucher> bySize = Comparator.comparingInt(voucher -> bytesOf(voucher.heartbeat()));
-    List<Voucher> signers =
-        seatedIn(roster)
-            .mapToObj(seat -> shortestOf(vouchers.of(seat), findings, backing))
-            .filter(Objects::nonNull)
-            .sorted(bySize)
-            .toList();
+    var signers = new ArrayList<Voucher>();
+    var bySize = new LongArrayList();
+    for (int seat : seatedIn(roster).toArray()) {
+      Voucher shortest = shortestOf(vouchers.of(seat), findings, backing);
+      if (shortest != null) {
+        bySize.add((long) bytesOf(shortest.heartbeat()) << Integer.SIZE | signers.size());
+        signers.add(shortest);
+      }
+    }
+    Arrays.sort(bySize.elements(), 0, bySize.size());
     int needed = backing.seats(roster);
-    List<Voucher> proof =
-        Stream.concat(
-                signers.stream()
-                    .filter(this::isOfAForker)
-                    .limit(needed - SignerCount.leastUnforked(roster)),
-                signers.stream().filter(voucher -> !isOfAForker(voucher)))
-            .sorted(bySize)
-            .limit(needed)
-            .toList();
+    int forkersLeft = needed - SignerCount.leastUnforked(roster);
+    var proof = new ArrayList<Voucher>();
+    for (int rank = 0; rank < bySize.size() && proof.size() < needed; rank++) {
+      Voucher next = signers.get((int) bySize.getLong(rank));
+      if (!isOfAForker(next) || forkersLeft-- > 0) {
+        proof.add(next);
+      }
+    }
     return proof.size() == needed ? proof : List.of();
   }
 
@@ -245,7 +211,7 @@ final class Ballot {
     Voucher shortest = null;
     for (Voucher each : ofSeat) {
       if ((shortest == null || bytesOf(each.heartbeat()) < bytesOf(shortest.heartbeat()))
-          && isWithin(findings, backing.in(each.support()))) {
+          && isWithin(findings, BitSet.valueOf(backing.in(each.support())))) {
         shortest = each;
       }
     }
@@ -257,10 +223,12 @@ final class Ballot {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private Count countBy(Roster roster) {
+  private SignerCount countBy(Roster roster) {
     if (count == null || count.roster != roster) {
-      var all = new Count(roster, claim.findingCount());
-      seatedIn(roster).forEach(seat -> all.add(vouchers.supportOf(seat), hasForked.test(seat)));
+      var all = new SignerCount(claim.findingCount(), roster);
+      seatedIn(roster)
+          .forEach(
+              seat -> all.add(SeatSupport.NONE, vouchers.supportOf(seat), hasForked.test(seat)));
       count = all;
     }
     return count;
@@ -277,11 +245,11 @@ final class Ballot {
 
   private boolean add(Heartbeat heartbeat, SeatSupport support, int mostPerSeat) {
     int seat = heartbeat.reporter();
-    SeatSupport added = vouchers.add(heartbeat, support, mostPerSeat);
-    return !added.isEmpty()
+    SeatSupport before = vouchers.supportOf(seat);
+    return vouchers.add(heartbeat, support, mostPerSeat)
         && count != null
         && counts(count.roster, seat)
-        && count.add(added, hasForked.test(seat));
+        && count.add(before, vouchers.supportOf(seat), hasForked.test(seat));
   }
 
   private boolean isOfAForker(Voucher voucher) {

@@ -98,10 +98,10 @@ final class Ballots {
     return open.values().stream().filter(ballot -> ballot.raisedMillis() >= millis);
   }
 
-  /** The findings for which W - f seats vouch. */
-  BitSet trueIn(Ballot ballot) {
+  /** Always by the same roster, since a ballot counts all its seats anew for another. */
+  BitSet with(Backing backing, Ballot ballot) {
     followRoster();
-    return ballot.with(Backing.TRUE, membership.inForce());
+    return ballot.with(backing, membership.inForce());
   }
 
   /** Visits the votes of the {@link #seatsAwaiting}, each with the claims that have no ballot. */

@@ -1,66 +1,61 @@
 package repmesh.core.certification;
 
-import java.util.Arrays;
 import java.util.BitSet;
 
-/** Finds the bits that are set in enough masks, 64 at a time. */
+/** Counts in how many masks each bit is set, 64 bits at a time. */
 final class BitCounter {
-  /** Plane {@code i} has bit {@code i} of each count. A count overflows as it becomes enough. */
-  private final long[][] planes;
+  /** For each word, so many planes in a row. Plane {@code i} has bit {@code i} of each count. */
+  private final int width;
 
-  private final long[] enough;
-  private final int size;
-  private boolean isFull;
+  private final long[] planes;
 
-  /** Until so many more masks have come no bit is enough, so equal ones wait, and count at once. */
-  private int lacking;
+  /** No count is higher. */
+  private int masks;
 
-  private BitSet waiting = new BitSet();
-  private int waitingTimes;
-
-  BitCounter(int bits, int needed) {
-    size = bits;
-    lacking = needed;
-    int width = Integer.SIZE - Integer.numberOfLeadingZeros(needed);
-    int start = (1 << width) - needed;
-    enough = new long[Math.ceilDiv(bits, Long.SIZE)];
-    planes = new long[width][enough.length];
-    for (int plane = 0; plane < width; plane++) {
-      Arrays.fill(planes[plane], (start >> plane & 1) == 0 ? 0 : -1L);
-    }
+  /** No count may pass {@code most}. */
+  BitCounter(int bits, int most) {
+    width = Integer.SIZE - Integer.numberOfLeadingZeros(most);
+    planes = new long[Math.ceilDiv(bits, Long.SIZE) * width];
   }
 
-  /** Tells whether some bit has become enough. No mask may be changed afterwards. */
-  boolean add(BitSet mask) {
-    if (!mask.equals(waiting)) {
-      countWaiting();
-      waiting = mask;
-    }
-    waitingTimes++;
-    return --lacking <= 0 && countWaiting();
+  BitCounter(BitCounter other) {
+    width = other.width;
+    planes = other.planes.clone();
+    masks = other.masks;
   }
 
-  private boolean countWaiting() {
-    long gained = 0;
-    long[] words = waitingTimes == 0 || isFull ? new long[0] : waiting.toLongArray();
-    for (int word = 0; word < Math.min(words.length, enough.length); word++) {
-      long bits = words[word] & ~enough[word];
-      long carry = 0;
-      for (int plane = 0; plane < planes.length; plane++) {
-        long before = planes[plane][word];
-        long added = (waitingTimes >> plane & 1) == 0 ? 0 : bits;
-        planes[plane][word] = before ^ added ^ carry;
-        carry = (before & added) | (carry & (before ^ added));
+  /**
+   * Counts the bits that a mask has gained, and tells whether one of them has come to that count.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  boolean add(long[] before, long[] after, int count) {
+    masks += before.length == 0 && after.length > 0 ? 1 : 0;
+    long reached = 0;
+    for (int word = 0; word < after.length && before != after; word++) {
+      long gained = word < before.length ? after[word] & ~before[word] : after[word];
+      long carry = gained;
+      for (int at = word * width; carry != 0; at++) {
+        planes[at] ^= carry;
+        carry &= ~planes[at];
       }
-      gained |= carry;
-      enough[word] |= carry;
+      for (int plane = 0; masks >= count && plane < width && gained != 0; plane++) {
+        gained &= planes[word * width + plane] ^ ((count >> plane & 1) - 1L);
+      }
+      reached |= gained;
     }
-    waitingTimes = 0;
-    isFull |= gained != 0 && enough().nextClearBit(0) >= size;
-    return gained != 0;
+    return masks >= count && reached != 0;
   }
 
-  BitSet enough() {
+  BitSet atLeast(int count) {
+    var enough = new long[planes.length / width];
+    for (int word = 0; word < enough.length; word++) {
+      long bits = -1;
+      for (int plane = 0; plane < width; plane++) {
+        long next = planes[word * width + plane];
+        bits = (count >> plane & 1) == 0 ? bits | next : bits & next;
+      }
+      enough[word] = bits;
+    }
     return BitSet.valueOf(enough);
   }
 }

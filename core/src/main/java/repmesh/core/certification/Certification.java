@@ -121,7 +121,8 @@ public final class Certification {
     certified = new CertifiedFindings(rules, debts, credibility, carried, history, salt);
     votes = new SeatVotes(history, membership::holdsRosterOf, freshness.seats());
     replica = new HistoryReplica(machine, peers, signatures, membership, clock, history, votes);
-    tallies = new Tallies(rules, evidence, first, freshness, certified);
+    var recount = new Recount(rules, evidence, certified, gossip, freshness, salt);
+    tallies = new Tallies(rules, evidence, recount, freshness, certified);
 
     inherited = new InheritedFindings(rules, certified, history, clock, salt, listener::changed);
     inherited.load(carried.quorums());
@@ -345,6 +346,11 @@ public final class Certification {
     return freshness.lacksHistory() && replica.isFetchingAncestors();
   }
 
+  /** Whether it holds only a part of the term's closing, and more is coming in. */
+  public boolean isTakingAClosing() {
+    return replica.isTakingAClosing();
+  }
+
   /** Whether a neighbour names a claim that this node has yet to fetch. A liar always may. */
   public boolean lacksNamedClaims() {
     return replica.isBehindANeighbour();
@@ -365,7 +371,10 @@ public final class Certification {
       replica.beginTerm(this::startOver);
     }
     freshness.review(
-        replica.tick(freshness.isCurrent(), gossip.isBehind() || !gossip.mayAsk()),
+        replica.tick(
+            freshness.isCurrent(),
+            gossip.isBehind() || !gossip.mayAsk(),
+            gossip.congestedGapMillis()),
         votes::leadMillis);
     // Until the first progress, the others may carry findings that no claim names yet.
     boolean areAllNamed = !carriesFindings || certified.progressMillis() != NEVER;
@@ -383,10 +392,7 @@ public final class Certification {
     certified.rights().review(history.floorMillis(), clock.nowMillis());
     inherited.tick(
         freshness.isCurrent() || (!inherited.isEmpty() && freshness.haveTooFewLeftToCertify()));
-    if (!evidence.lacksLiveVerdicts()) {
-      freshness.advanceWatermark(
-          Math.min(tallies.talliedMillis(), findings.certifiedUntilMillis()));
-    }
+    freshness.advanceWatermark(Math.min(tallies.talliedMillis(), findings.certifiedUntilMillis()));
     named.tick(
         Vote.mostBytes(membership.inForce()), freshness.watermarkMillis(), clock.nowMillis());
     reviewClaims();

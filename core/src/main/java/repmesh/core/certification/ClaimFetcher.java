@@ -34,6 +34,9 @@ final class ClaimFetcher {
 
   private static final int CERTIFICATE_ASKS_PER_TICK = 4;
 
+  /** A certificate grows with the mesh, and so does the time between two questions for one. */
+  private static final int SIGNERS_PER_MILLI = 2;
+
   private final Peers peers;
   private final Signatures signatures;
   private final Membership membership;
@@ -87,17 +90,27 @@ final class ClaimFetcher {
 
   /** Only certified claims have missing ancestors, so liars cannot make this last. */
   boolean isFetchingAncestors() {
-    return !ballots.missing().isEmpty()
-        && clock.nowMillis() - lastAncestorMillis < Timing.SPREAD_MILLIS;
+    return !ballots.missing().isEmpty() && hasLatelyGained();
   }
 
-  void tick(boolean isBehind) {
-    long patienceMillis = isBehind ? Timing.SPREAD_MILLIS : PATIENCE_MILLIS;
+  boolean hasLatelyGained() {
+    return clock.nowMillis() - lastAncestorMillis < Timing.SPREAD_MILLIS;
+  }
+
+  /**
+   * In a congested mesh the votes that complete a certificate are up to {@code gapMillis} apart.
+   */
+  void tick(boolean isBehind, long gapMillis) {
+    long patienceMillis =
+        isBehind
+            ? Timing.SPREAD_MILLIS
+            : Math.clamp(gapMillis, PATIENCE_MILLIS, Timing.SPREAD_MILLIS);
     askedFor.values().removeIf(askedMillis -> clock.uptimeMillis() - askedMillis >= patienceMillis);
     fetchVouchedClaims();
     fetchHandedOver();
     fetchAncestors();
-    fetchCertificates(clock.nowMillis(), isBehind);
+    // A late node counts the votes itself soon enough, but one that starts needs the history now.
+    fetchCertificates(lastAskMillis == NEVER ? PATIENCE_MILLIS : patienceMillis, isBehind);
   }
 
   private void fetchVouchedClaims() {
@@ -126,7 +139,11 @@ final class ClaimFetcher {
     });
   }
 
+  /** While a later claim's ancestors are coming, these come with them. */
   private void fetchHandedOver() {
+    if (isFetchingAncestors()) {
+      return;
+    }
     for (ClaimId id : ballots.unheld().filter(it -> ballots.find(it) == null).toList()) {
       vouchedFor.add(id);
       long heldMillis = history.before(id).findFirst().map(Claim::turnMillis).orElse(NEVER);
@@ -161,8 +178,12 @@ final class ClaimFetcher {
     choice = choice.isEmpty() ? others : choice;
     if (!choice.isEmpty()) {
       askedFor.put(id, clock.uptimeMillis());
-      peers.send(
-          choice.get(random.nextInt(choice.size())), new ClaimMessage.AskClaims(id, afterMillis));
+      int seat = choice.get(random.nextInt(choice.size()));
+      // By itself an old closing would bring back blocks that have since been lifted.
+      if (known.isEmpty() && lastAskedMillis(seat) < clock.nowMillis() - Timing.SPREAD_MILLIS) {
+        askForCertificates(seat);
+      }
+      peers.send(seat, new ClaimMessage.AskClaims(id, afterMillis));
     }
   }
 
@@ -173,7 +194,8 @@ final class ClaimFetcher {
         .toList();
   }
 
-  private void fetchCertificates(long nowMillis, boolean isBehind) {
+  private void fetchCertificates(long patienceMillis, boolean isBehind) {
+    long nowMillis = clock.nowMillis();
     List<Integer> ahead = aheadNeighbours();
     long chanceMillis = nowMillis - Timing.SPREAD_MILLIS;
     if (lastAncestorMillis > nowMillis - PATIENCE_MILLIS && !ballots.missing().isEmpty()) {
@@ -188,9 +210,6 @@ final class ClaimFetcher {
               .orElse(nowMillis);
     }
 
-    // A late node counts the votes itself soon enough, but one that starts needs the history now.
-    long patienceMillis =
-        isBehind && lastAskMillis != NEVER ? Timing.SPREAD_MILLIS : PATIENCE_MILLIS;
     List<Integer> unasked =
         ahead.stream()
             .filter(seat ->
@@ -204,7 +223,12 @@ final class ClaimFetcher {
             ? 1
             : nowMillis - firstAskMillis < PATIENCE_MILLIS / 2 + peers.readingMillis()
                 ? 0
-                : CERTIFICATE_ASKS_PER_TICK;
+                : Math.clamp(
+                    (nowMillis - lastAskMillis)
+                        * SIGNERS_PER_MILLI
+                        / membership.inForce().seatCount(),
+                    0,
+                    CERTIFICATE_ASKS_PER_TICK);
     unasked.stream()
         .filter(seat -> !votes.stillNamedBy(seat).stream().allMatch(ballots::proves))
         .limit(isBehind ? 0 : most)
@@ -280,6 +304,7 @@ final class ClaimFetcher {
       }
       lastAncestorMillis = clock.nowMillis();
       ballots.settle();
+      ballots.unheld().filter(_ -> isFetchingAncestors()).forEach(vouchedFor::remove);
       fetchAncestors();
     }
   }

@@ -43,10 +43,12 @@ public record ClaimRef(ClaimId id, BitSet mask) {
     ClaimId id = ClaimId.read(in);
     int from = in.upTo(Claim.MAX_FINDINGS);
     int to = from + in.upTo(Claim.MAX_FINDINGS - from);
-    byte[] rest = in.raw(in.upTo(Claim.MAX_FINDINGS / Byte.SIZE - to / Byte.SIZE));
-    byte[] aligned = new byte[to / Byte.SIZE + rest.length];
-    System.arraycopy(rest, 0, aligned, to / Byte.SIZE, rest.length);
-    BitSet mask = BitSet.valueOf(aligned);
+    int end = to / Byte.SIZE + in.upTo(Claim.MAX_FINDINGS / Byte.SIZE - to / Byte.SIZE);
+    var words = new long[end / Long.BYTES + 1];
+    for (int at = to / Byte.SIZE; at < end; at++) {
+      words[at / Long.BYTES] |= (long) in.u8() << (at * Byte.SIZE);
+    }
+    BitSet mask = BitSet.valueOf(words);
     mask.set(from, to);
     ByteReader.require(!mask.isEmpty(), "a reference names a finding");
     return new ClaimRef(id, mask);

@@ -59,7 +59,7 @@ final class CountedClaims {
         .forEach(ballot -> {
           ClaimId id = ballot.claim().id();
           long ageMillis = nowMillis - id.turnMillis();
-          BitSet mask = ballots.trueIn(ballot);
+          BitSet mask = ballots.with(Backing.TRUE, ballot);
           if (ageMillis > COUNTED_MILLIS || !mayCount) {
             mask.and(counted.getOrDefault(id, new BitSet()));
           }
@@ -139,11 +139,11 @@ final class CountedClaims {
     return ballot != null
         && turnMillis - ref.id().turnMillis() <= LISTED_MILLIS
         && !history.covers(ref)
-        && !ref.isWithin(ballot.with(Backing.SPREAD, weights.get().roster()));
+        && !ref.isWithin(ballots.with(Backing.SPREAD, ballot));
   }
 
   private ClaimRef listedIn(Ballot ballot) {
-    return new ClaimRef(ballot.claim().id(), ballot.with(Backing.LISTED, weights.get().roster()));
+    return new ClaimRef(ballot.claim().id(), ballots.with(Backing.LISTED, ballot));
   }
 
   private boolean isTrue(ClaimRef ref) {
@@ -152,7 +152,7 @@ final class CountedClaims {
       return history.holds(ref);
     }
     BitSet doubted = history.lackingOf(ref);
-    doubted.andNot(ballots.trueIn(ballot));
+    doubted.andNot(ballots.with(Backing.TRUE, ballot));
     return doubted.isEmpty() || ballot.isCountedByAFifth(doubted, weights.get());
   }
 

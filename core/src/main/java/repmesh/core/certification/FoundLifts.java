@@ -254,7 +254,8 @@ public final class FoundLifts {
       return Long.MAX_VALUE;
     }
     long usualMillis = clock.nowMillis() - USUAL_MILLIS;
-    long room = tallies.weights().findBar() - outOfReach(usualMillis);
+    boolean isAnyOld = lifts.values().stream().anyMatch(it -> it.foundMillis <= usualMillis);
+    long room = isAnyOld ? tallies.weights().findBar() - outOfReach(usualMillis) : 0;
     long untilMillis = Long.MAX_VALUE;
     for (Map.Entry<Prefix, Lift> each : lifts.entrySet()) {
       Lift lift = each.getValue();
@@ -290,6 +291,12 @@ public final class FoundLifts {
 
   private void review(Prefix prefix, Lift lift) {
     long nowMillis = clock.nowMillis();
+    // One that has waited for long is waiting for a late mesh, which must not get more work.
+    long restMillis = Timing.choreMillis(tallies.weights().roster().seatCount());
+    if (nowMillis - lift.reviewedMillis
+        < Math.clamp((nowMillis - lift.foundMillis) / 4, restMillis, 3 * restMillis)) {
+      return;
+    }
     lift.reviewedMillis = nowMillis;
     attacks.reweigh(prefix);
     long newestMillis =

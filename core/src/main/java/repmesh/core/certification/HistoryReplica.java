@@ -123,6 +123,10 @@ final class HistoryReplica {
     return fetcher.isFetchingAncestors();
   }
 
+  boolean isTakingAClosing() {
+    return !restsOnThisTerm() && fetcher.hasLatelyGained();
+  }
+
   void followForks() {
     ballots.followForks();
   }
@@ -215,10 +219,10 @@ final class HistoryReplica {
   }
 
   /** Returns the time by which every neighbour that was ahead has had its chance to prove it. */
-  long tick(boolean isFresh, boolean isBehind) {
+  long tick(boolean isFresh, boolean isBehind, long gapMillis) {
     ballots.settle();
     votes.review(clock.nowMillis());
-    fetcher.tick(isBehind);
+    fetcher.tick(isBehind, gapMillis);
     if (isFresh) {
       ballots.dropStaged();
     }

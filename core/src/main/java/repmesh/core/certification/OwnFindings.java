@@ -82,10 +82,15 @@ final class OwnFindings {
         : List.of();
   }
 
-  /** The few kinds come first, so that a burst of blocks cannot crowd them out. */
+  /**
+   * The few kinds are sure of their room, so that a burst of blocks cannot crowd them out. But they
+   * come last: seats differ on them, and a mask takes a bit for each finding after its first hole.
+   */
   private List<Finding> news(long turnMillis) {
     Predicate<Finding> isNew = finding -> certified.isNew(finding, turnMillis);
-    Stream<Finding> few =
+    boolean awaitsWeights = awaitsWeights(turnMillis);
+    Predicate<Finding> isRipe = finding -> !(awaitsWeights && finding instanceof Finding.Quorum);
+    List<Finding> few =
         Stream.of(
                 lifts.toClaim(),
                 Stream.of(
@@ -93,14 +98,17 @@ final class OwnFindings {
                         certified.outcomes().toClaim(turnMillis),
                         certified.rights().toClaim(turnMillis))
                     .flatMap(kind -> kind))
-            .flatMap(kind -> kind.filter(isNew).limit(Claim.MAX_FINDINGS / 4));
-    boolean awaitsWeights = awaitsWeights(turnMillis);
-    return Stream.concat(
-            Stream.concat(few, attacks.toClaim()),
-            Stream.concat(inherited.toClaim(turnMillis), lifts.waitsToClaim()))
-        .filter(finding -> !(awaitsWeights && finding instanceof Finding.Quorum))
-        .limit(Claim.MAX_FINDINGS)
-        .toList();
+            .flatMap(kind -> kind.filter(isNew).limit(Claim.MAX_FINDINGS / 4))
+            .filter(isRipe)
+            .toList();
+    // Turns and toClaim may each put a progress in front.
+    Stream<Finding> many =
+        Stream.concat(
+                attacks.toClaim(),
+                Stream.concat(inherited.toClaim(turnMillis), lifts.waitsToClaim()))
+            .filter(isRipe)
+            .limit(Claim.MAX_FINDINGS - 2 - few.size());
+    return Stream.concat(many, few.stream()).toList();
   }
 
   /** Whether a certificate bears it out, and another would serve no purpose. */

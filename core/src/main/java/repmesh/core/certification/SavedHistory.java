@@ -26,6 +26,8 @@ final class SavedHistory {
   private final ClaimLog besideKey;
   private boolean isComplete;
   private boolean copiesAgree;
+  private boolean hasDataFailed;
+  private boolean isKeyDiskInDoubt;
 
   SavedHistory(Machine machine) {
     this.machine = machine;
@@ -83,11 +85,17 @@ final class SavedHistory {
 
   /**
    * Whether the folder beside the key takes no writes, so that a wipe would forget what is named
-   * now.
+   * now. Both folders are often on one disk, so a failure of the other takes a write to rule out.
    */
   boolean cannotSave() {
+    isKeyDiskInDoubt |= !hasDataFailed && machine.disk().failure() != null;
+    hasDataFailed = machine.disk().failure() != null;
+    if (isKeyDiskInDoubt && keyDisk.failure() == null) {
+      saveWord();
+    }
     KeyFolder folder = machine.keyFolder();
-    return keyDisk.failure() != null
+    return isKeyDiskInDoubt
+        || keyDisk.failure() != null
         || Stream.of(folder.tail(), folder.marks(), folder.keptPages(), folder.certifiedTime())
             .anyMatch(file -> file.failure() != null);
   }
@@ -129,7 +137,7 @@ final class SavedHistory {
 
   private void saveWord() {
     keyDisk.save(IS_COMPLETE, new byte[] {(byte) (isComplete ? 1 : 0)});
-    keyDisk.sync(() -> {});
+    keyDisk.sync(() -> isKeyDiskInDoubt = false);
   }
 
   private void inBoth(Consumer<ClaimLog> change) {

@@ -10,8 +10,8 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Timing;
 
-/** Findings without a certificate, as one value on the disk. A longer list is saved less often. */
-final class SavedList {
+/** A list as one value on the disk. A longer one is saved less often. */
+public final class SavedList {
   /** What does not fit must be found again from the evidence. */
   private static final int MOST_BYTES = 4 << 20;
 
@@ -23,19 +23,19 @@ final class SavedList {
   private byte[] saved;
   private long dueUptimeMillis;
 
-  SavedList(Disk disk, String name) {
+  public SavedList(Disk disk, String name) {
     this.disk = disk;
     this.name = name;
     saved = Objects.requireNonNullElse(disk.load(name), new byte[0]);
   }
 
-  void load(Consumer<ByteReader> readOne) {
+  public void load(Consumer<ByteReader> readOne) {
     for (var in = new ByteReader(saved); in.remaining() > 0; ) {
       readOne.accept(in);
     }
   }
 
-  void saveIfDue(long uptimeMillis, Supplier<Stream<Consumer<ByteWriter>>> items) {
+  public void saveIfDue(long uptimeMillis, Supplier<Stream<Consumer<ByteWriter>>> items) {
     if (uptimeMillis >= dueUptimeMillis) {
       save(items.get());
       dueUptimeMillis =

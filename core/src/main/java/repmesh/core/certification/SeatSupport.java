@@ -1,33 +1,43 @@
 package repmesh.core.certification;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a seat has said of the findings of one claim. No mask is ever changed.
+ * What a seat has said of the findings of one claim. A mask is the words of a {@code BitSet}. None
+ * is ever changed, so equal ones are shared.
  *
  * @param vouched endorsed, counted or named
  * @param counted counted or named
  * @param whole all the findings if it has endorsed or named them all, and otherwise none
  */
-record SeatSupport(BitSet vouched, BitSet counted, BitSet named, BitSet whole) {
-  static final SeatSupport NONE =
-      new SeatSupport(new BitSet(), new BitSet(), new BitSet(), new BitSet());
+@SuppressWarnings("ArrayRecordComponent")
+record SeatSupport(long[] vouched, long[] counted, long[] named, long[] whole) {
+  private static final long[] EMPTY = {};
+  static final SeatSupport NONE = new SeatSupport(EMPTY, EMPTY, EMPTY, EMPTY);
 
   static SeatSupport of(Vote vote, Claim claim) {
     // Before there were counts, W - f endorsements made a certificate, as W - f names still do.
     List<ClaimRef> names =
         vote.namedAtMillis() == Vote.BEFORE_COUNTS ? vote.vouchedFor() : vote.named();
-    BitSet named = within(claim, Vote.maskIn(names, claim.id()));
-    BitSet endorsed = or(named, within(claim, Vote.maskIn(vote.endorsed(), claim.id())));
-    BitSet counted = or(named, within(claim, Vote.maskIn(vote.counted(), claim.id())));
-    BitSet whole = endorsed.cardinality() == claim.findingCount() ? endorsed : NONE.vouched;
-    return new SeatSupport(or(endorsed, counted), counted, named, whole);
+    long[] named = within(claim, names);
+    long[] endorsed = or(named, within(claim, vote.endorsed()));
+    long[] counted = or(named, within(claim, vote.counted()));
+    int findings = 0;
+    for (long word : endorsed) {
+      findings += Long.bitCount(word);
+    }
+    return new SeatSupport(
+        or(endorsed, counted), counted, named, findings == claim.findingCount() ? endorsed : EMPTY);
   }
 
-  boolean isEmpty() {
-    return vouched.isEmpty() && counted.isEmpty() && named.isEmpty() && whole.isEmpty();
+  boolean covers(SeatSupport other) {
+    return covers(named, other.named)
+        && covers(counted, other.counted)
+        && covers(whole, other.whole)
+        && covers(vouched, other.vouched);
   }
 
   SeatSupport and(SeatSupport other) {
@@ -38,43 +48,52 @@ record SeatSupport(BitSet vouched, BitSet counted, BitSet named, BitSet whole) {
         or(whole, other.whole));
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  SeatSupport beyond(SeatSupport other) {
-    if (this == other || this == NONE || other == NONE) {
-      return other == NONE ? this : NONE;
-    }
-    return new SeatSupport(
-        andNot(vouched, other.vouched),
-        andNot(counted, other.counted),
-        andNot(named, other.named),
-        andNot(whole, other.whole));
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof SeatSupport that
+        && Arrays.equals(named, that.named)
+        && Arrays.equals(whole, that.whole)
+        && Arrays.equals(counted, that.counted)
+        && Arrays.equals(vouched, that.vouched);
   }
 
-  private static BitSet within(Claim claim, @Nullable BitSet mask) {
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(vouched);
+  }
+
+  private static long[] within(Claim claim, List<ClaimRef> refs) {
+    BitSet mask = Vote.maskIn(refs, claim.id());
     if (mask == null) {
-      return NONE.vouched;
+      return EMPTY;
     }
-    return mask.length() > claim.findingCount() ? mask.get(0, claim.findingCount()) : mask;
+    return (mask.length() > claim.findingCount() ? mask.get(0, claim.findingCount()) : mask)
+        .toLongArray();
   }
 
-  private static BitSet or(BitSet some, BitSet others) {
-    if (some.isEmpty() || others.isEmpty() || some.equals(others)) {
-      return some.isEmpty() ? others : some;
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean covers(long[] all, long[] some) {
+    if (all == some || some.length > all.length) {
+      return all == some;
     }
-    var both = (BitSet) some.clone();
-    both.or(others);
-    return both;
+    long beyond = 0;
+    for (int word = 0; word < some.length; word++) {
+      beyond |= some[word] & ~all[word];
+    }
+    return beyond == 0;
   }
 
-  private static BitSet andNot(BitSet some, BitSet others) {
-    if (some.isEmpty() || others.isEmpty()) {
+  private static long[] or(long[] some, long[] others) {
+    if (covers(some, others)) {
       return some;
     }
-    if (some.equals(others)) {
-      return NONE.vouched;
+    if (covers(others, some)) {
+      return others;
     }
-    var rest = (BitSet) some.clone();
-    rest.andNot(others);
-    return rest;
+    long[] both = Arrays.copyOf(some, Math.max(some.length, others.length));
+    for (int word = 0; word < others.length; word++) {
+      both[word] |= others[word];
+    }
+    return both;
   }
 }

@@ -45,32 +45,31 @@ final class SeatVouchers {
         : List.of(new Voucher(Objects.requireNonNull(newest[seat]), supportOf(seat)));
   }
 
-  /** Returns what is new of it, and nothing if the seat would then need more heartbeats. */
-  SeatSupport add(Heartbeat heartbeat, SeatSupport support, int mostHeartbeats) {
+  /** False if nothing of it is new, or if the seat would then need more heartbeats. */
+  boolean add(Heartbeat heartbeat, SeatSupport support, int mostHeartbeats) {
     int seat = heartbeat.reporter();
     SeatSupport before = supportOf(seat);
-    SeatSupport added = support.beyond(before);
-    if (added.isEmpty()) {
-      return added;
+    if (before.covers(support)) {
+      return false;
     }
     if (seat >= supports.length) {
       supports = Arrays.copyOf(supports, 2 * seat + 1);
       newest = Arrays.copyOf(newest, supports.length);
     }
-    if (before.beyond(support).isEmpty()) {
+    if (support.covers(before)) {
       several.remove(seat);
       supports[seat] = support;
     } else {
       var all = new ArrayList<>(of(seat));
-      all.removeIf(older -> older.support.beyond(support).isEmpty());
+      all.removeIf(older -> support.covers(older.support));
       all.add(new Voucher(heartbeat, support));
       if (all.size() > mostHeartbeats) {
-        return SeatSupport.NONE;
+        return false;
       }
       several.put(seat, all);
       supports[seat] = before.and(support);
     }
     newest[seat] = heartbeat;
-    return added;
+    return true;
   }
 }

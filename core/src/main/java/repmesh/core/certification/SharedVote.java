@@ -14,7 +14,7 @@ final class SharedVote {
   record Casts(List<Cast> casts, List<ClaimId> lacked) {}
 
   private final Vote vote;
-  private final List<ClaimId> claims;
+
   private Casts casts = new Casts(List.of(), List.of());
   private long castVersion = -1;
   private boolean isHeld;
@@ -22,7 +22,6 @@ final class SharedVote {
 
   SharedVote(Vote vote) {
     this.vote = vote;
-    claims = vote.vouchedFor().stream().map(ClaimRef::id).toList();
   }
 
   Vote with(long watermarkMillis) {
@@ -45,7 +44,7 @@ final class SharedVote {
   }
 
   boolean isFor(ClaimId id) {
-    return claims.contains(id);
+    return vote.maskFor(id) != null;
   }
 
   /** Whether the history holds all that it names. */

@@ -1,6 +1,7 @@
 package repmesh.core.certification;
 
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Roster;
 
@@ -10,12 +11,43 @@ import repmesh.core.roster.Roster;
  * credibility.
  */
 final class SignerCount {
-  private final BitCounter all;
-  private final BitCounter unforked;
+  final Roster roster;
+  private final int leastUnforked;
+  private final Part vouched;
+  private final Part counted;
+  private final Part named;
+  private final Part whole;
 
-  SignerCount(int findings, Roster roster, int needed) {
-    all = new BitCounter(findings, needed);
-    unforked = new BitCounter(findings, leastUnforked(roster));
+  /** One mask of each seat's support. */
+  private final class Part {
+    private final int needed;
+    private final BitCounter all;
+
+    /** Null while it would equal the other. */
+    private @Nullable BitCounter unforked;
+
+    Part(int findings, Backing backing) {
+      needed = backing.seats(roster);
+      all = new BitCounter(findings, roster.rows().size());
+    }
+
+    boolean add(long[] before, long[] after, boolean hasForked) {
+      if (hasForked && unforked == null) {
+        unforked = new BitCounter(all);
+      }
+      boolean hasGained = all.add(before, after, needed);
+      return (unforked != null && !hasForked && unforked.add(before, after, leastUnforked))
+          || hasGained;
+    }
+  }
+
+  SignerCount(int findings, Roster roster) {
+    this.roster = roster;
+    leastUnforked = leastUnforked(roster);
+    vouched = new Part(findings, Backing.TRUE);
+    counted = new Part(findings, Backing.COUNTED);
+    named = new Part(findings, Backing.NAMED);
+    whole = new Part(findings, Backing.ENDORSED);
   }
 
   static int leastUnforked(Roster roster) {
@@ -27,15 +59,32 @@ final class SignerCount {
     return Math.max(1, roster.liarsAtMost());
   }
 
-  /** Tells whether {@link #enough} may now give more. */
-  boolean add(BitSet mask, boolean hasForked) {
-    boolean hasGained = all.add(mask);
-    return (!hasForked && unforked.add(mask)) || hasGained;
+  /** Counts what one seat's support has gained, and tells whether more may be certified now. */
+  boolean add(SeatSupport before, SeatSupport after, boolean hasForked) {
+    var _ = vouched.add(before.vouched(), after.vouched(), hasForked);
+    boolean hasGained = counted.add(before.counted(), after.counted(), hasForked);
+    hasGained |= named.add(before.named(), after.named(), hasForked);
+    return whole.add(before.whole(), after.whole(), hasForked) || hasGained;
   }
 
-  BitSet enough() {
-    BitSet enough = all.enough();
-    enough.and(unforked.enough());
+  BitSet with(Backing backing) {
+    Part part =
+        switch (backing) {
+          case TRUE -> vouched;
+          case LISTED, COUNTED -> counted;
+          case ENDORSED -> whole;
+          case NAMED, SPREAD -> named;
+        };
+    BitSet enough = part.all.atLeast(backing.seats(roster));
+    if (part.unforked != null) {
+      enough.and(part.unforked.atLeast(leastUnforked));
+    }
     return enough;
+  }
+
+  BitSet certified() {
+    var certified = new BitSet();
+    Backing.CERTIFYING.forEach(backing -> certified.or(with(backing)));
+    return certified;
   }
 }

@@ -28,7 +28,9 @@ final class Tallies {
 
   private final Freshness freshness;
   private final CertifiedFindings certified;
+  private final Recount recount;
   private Weights weights;
+  private long alertedMillis = NEVER;
   private long talliedMillis = NEVER;
 
   /** A sweep is tallied once no alert is owed from when it was noted, whatever came since. */
@@ -39,27 +41,30 @@ final class Tallies {
   Tallies(
       Rules rules,
       EvidenceStore evidence,
-      Weights weights,
+      Recount recount,
       Freshness freshness,
       CertifiedFindings certified) {
     this.certified = certified;
     this.rules = rules;
     this.evidence = evidence;
-    this.weights = weights;
+    this.recount = recount;
+    weights = evidence.weights();
     this.freshness = freshness;
   }
 
   /** Does a few milliseconds of tallying, and tells whether there is more. */
   boolean step(long nowMillis, EvidenceStore.Listener alerts) {
     boolean hasMore = evidence.step(nowMillis, alerts);
+    hasMore |= recount.step(alertedMillis, nowMillis);
     long owedSinceMillis = evidence.owedSinceMillis();
     if (owedSinceMillis > notedAtMillis) {
       long sweptMillis = freshness.completeMillis();
       boolean owesNothing = owedSinceMillis == Long.MAX_VALUE;
-      talliedMillis = owesNothing ? sweptMillis : Math.min(sweptMillis, notedSweptMillis);
+      alertedMillis = owesNothing ? sweptMillis : Math.min(sweptMillis, notedSweptMillis);
       notedSweptMillis = sweptMillis;
       notedAtMillis = nowMillis;
     }
+    talliedMillis = recount.mayHideAQuorum() ? talliedMillis : alertedMillis;
     return hasMore;
   }
 

@@ -194,8 +194,17 @@ public final class Turns {
   private boolean isTurnOf(int seat, long turnMillis) {
     IntList slots = slots(turnMillis);
     int rank = slots.indexOf(seat);
-    return turnMillis % pace.gapMillis() == 0
-        && (rank == 0 || (rank > 0 && random.nextInt(slots.size()) < VOLUNTEERS));
+    return rank == 0
+        ? followsOnlySilentSeats(turnMillis)
+        : rank > 0
+            && turnMillis % pace.gapMillis() == 0
+            && random.nextInt(slots.size()) < VOLUNTEERS;
+  }
+
+  /** A late mesh uses one turn in each gap, which in an outage would often be a dead seat's. */
+  private boolean followsOnlySilentSeats(long turnMillis) {
+    return LongStream.rangeClosed(1, turnMillis % pace.gapMillis() / TURN_MILLIS)
+        .allMatch(back -> gossip.isSilent(firstIn(turnMillis - back * TURN_MILLIS)));
   }
 
   /** One slot, and four times as many for each turn by which something here is overdue. */

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import repmesh.core.evidence.Stance;
@@ -38,6 +39,9 @@ final class Ledger {
 
   private final SlotCounts rights = new SlotCounts();
   private final Int2IntOpenHashMap openRights = new Int2IntOpenHashMap();
+
+  /** The reporters whose right claims have changed since the last total. */
+  private final BitSet withNewRights = new BitSet();
 
   /** The slot of the last right claim, which is open. Most come by the thousand. */
   private int lastSlot = -1;
@@ -83,6 +87,7 @@ final class Ledger {
       }
       var _ = rights.add(slot, Score.seat(score), count);
       openRights.addTo(Score.seat(score), count);
+      withNewRights.set(Score.seat(score));
     }
     if (Score.isWrong(score) || count < 0 || Reporter.isGuest(Score.seat(score))) {
       claimsOf(Score.seat(score)).add(score, lag, count);
@@ -178,10 +183,14 @@ final class Ledger {
     closed.forEach((seat, balance) -> all.put((int) seat, balance.copy()));
     IntConsumer include = seat -> all.computeIfAbsent(seat, _ -> new Balance());
     claims.forEach((seat, own) -> {
-      if (!own.isMadeGood() || Reporter.isGuest(seat)) {
+      if (withNewRights.get(seat)) {
+        own.gainedRights();
+      }
+      if (own.hasErrorsLeft() || Reporter.isGuest(seat)) {
         include.accept(seat);
       }
     });
+    withNewRights.clear();
     slots.values().forEach(slot -> slot.corrections.keySet().forEach(include));
     int[] debtors = all.keySet().toIntArray();
     Balance[] owing = Arrays.stream(debtors).mapToObj(all::get).toArray(Balance[]::new);

@@ -30,6 +30,9 @@ final class OpenClaims {
   /** Whether every error is made good, as it stays while only right claims are added. */
   private boolean isMadeGood = true;
 
+  /** Whether nothing has changed since {@link #net}. */
+  private boolean isNetted;
+
   /** While errors are made good, oldest first: no slot before this has a right claim left. */
   private int spentSlot;
 
@@ -40,6 +43,7 @@ final class OpenClaims {
   /** Takes errors, and is told of right claims that are taken back. */
   void add(long score, int lag, int claims) {
     isMadeGood = false;
+    isNetted = false;
     int slot = Score.slot(score);
     if (Score.isWrong(score)) {
       var errors = new Errors(slot, Score.grace(score), slot - Math.max(0, lag));
@@ -48,12 +52,20 @@ final class OpenClaims {
     }
   }
 
-  boolean isMadeGood() {
-    return isMadeGood;
+  void gainedRights() {
+    isNetted = false;
+  }
+
+  boolean hasErrorsLeft() {
+    return !isMadeGood && net();
   }
 
   /** Tells whether any error is left. The next two methods answer as of the last call. */
   boolean net() {
+    if (isNetted) {
+      return !isMadeGood;
+    }
+    isNetted = true;
     lacking.clear();
     used.clear();
     used.putAll(usedByClosed);
@@ -83,6 +95,7 @@ final class OpenClaims {
   }
 
   void closeBefore(int firstOpen) {
+    isNetted = false;
     spentSlot = 0;
     while (!wrong.isEmpty() && wrong.firstKey().slot < firstOpen) {
       Map.Entry<Errors, Integer> oldest = wrong.pollFirstEntry();

@@ -24,6 +24,7 @@ import repmesh.core.decision.state.Decision;
 import repmesh.core.decision.state.State;
 import repmesh.core.evidence.Stance;
 import repmesh.core.evidence.Support;
+import repmesh.core.host.Disk;
 import repmesh.core.log.PackedEntries;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
@@ -100,6 +101,7 @@ public final class Decisions {
       Rules rules,
       Certification certification,
       MeshClock clock,
+      Disk keyDisk,
       Salt salt,
       Listener listener) {
     this.self = self;
@@ -115,7 +117,7 @@ public final class Decisions {
     suspected = new SensorAccusations(0, MOST_TO_LIMIT, salt);
     watched = new PackedPrefixSet(salt);
     early = new EarlyBlocks(rules.lifeMillis(), certification, watched, salt);
-    unenforced = new UnenforcedBlocks(certification, salt);
+    unenforced = new UnenforcedBlocks(certification, early, clock, keyDisk, salt);
     onlyAllowed = new SaltedSet<>(salt);
     toTallyForLift = new SaltedSet<>(salt);
     unannounced = new UnannouncedAllows(salt);
@@ -243,7 +245,7 @@ public final class Decisions {
 
   /** How many sites accuse the prefix with the share that the early tier asks of each. */
   public int sitesWithTheirShare(Prefix prefix) {
-    return early.tally(prefix, clock.nowMillis()).sites();
+    return early.tally(prefix, Long.MAX_VALUE, clock.nowMillis()).sites();
   }
 
   /** The pooled blocks that have been certified, less what is allowed, paused or lifted. */
@@ -418,26 +420,32 @@ public final class Decisions {
       }
     }
     repeats.cleared(prefix, quorumMillis -> policy.lifts(prefix, quorumMillis));
-    unenforced.review(prefix, pooled.get(prefix), accusedSinceMillis(prefix), early.get(prefix));
-  }
-
-  private long accusedSinceMillis(Prefix prefix) {
-    Accusation own = unenforced.policy().isPaused() ? accusationOf(prefix) : null;
-    if (own == null) {
-      return NEVER;
-    }
-    Accusation sure = Objects.requireNonNullElse(certain.get(prefix), own);
-    return meshMillis(Math.min(own.firstUptimeMillis(), sure.firstUptimeMillis()));
+    unenforced.review(prefix, pooled.get(prefix), policy.isPaused() ? sensedSpan(prefix) : null);
   }
 
   /** An accusation that needs a watch blocks from the verdict that brought that about. */
-  private void dateWatchInPause(Prefix prefix) {
-    if (unenforced.policy().isPaused() && likely.get(prefix) != null) {
-      certification
-          .evidence()
-          .forEachVerdict(
-              prefix,
-              (_, _, _, stampMillis) -> likely.postpone(prefix, uptimeAgo(ageMillis(stampMillis))));
+  private OlderBlocks.@Nullable Span sensedSpan(Prefix prefix) {
+    Accusation own = accusationOf(prefix);
+    if (own == null) {
+      return null;
+    }
+    long pausedMillis = unenforced.policy().pausedSinceMillis();
+    long sinceMillis = meshMillis(own.firstUptimeMillis());
+    if (own.hasNewWatch()
+        && !early.tally(prefix, pausedMillis - 1, clock.nowMillis()).makesAWatch()) {
+      sinceMillis = Math.max(sinceMillis, pausedMillis);
+    }
+    Accusation sure = certain.get(prefix);
+    long newestMillis = meshMillis(own.uptimeMillis());
+    return new OlderBlocks.Span(
+        sure == null ? sinceMillis : Math.min(sinceMillis, meshMillis(sure.firstUptimeMillis())),
+        newestMillis,
+        newestMillis + rules.lifeMillis());
+  }
+
+  private void markWatchInPause(Prefix prefix) {
+    if (unenforced.policy().isPaused()) {
+      likely.markNewWatch(prefix);
     }
   }
 
@@ -515,6 +523,9 @@ public final class Decisions {
             .lifts(prefix, stampMillis != NEVER ? stampMillis : clock.nowMillis() - ageMillis);
     if (ageMillis < rules.lifeMillis() && !isCleared && !isLifted) {
       table.add(new Accusation(prefix, clock.uptimeMillis() - ageMillis, stampMillis));
+      if (stampMillis != NEVER) {
+        markWatchInPause(prefix);
+      }
     }
   }
 
@@ -548,7 +559,7 @@ public final class Decisions {
           if (isWatched) {
             watched.add(prefix);
             recallIfEvicted(prefix);
-            dateWatchInPause(prefix);
+            markWatchInPause(prefix);
             early.accused(prefix);
           } else {
             watched.remove(prefix);
@@ -591,6 +602,7 @@ public final class Decisions {
   /** Ends what has run out, and what the node can now be sure is over. */
   public void tick(boolean isTallied) {
     unannounced.takeSome(this::announceFlip);
+    unenforced.tick();
     repeats.expire(clock.nowMillis(), this::change);
     expire(certain, rules.lifeMillis());
     expire(possible, rules.lifeMillis());

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,28 @@ final class EarlyBlocks {
     return shown == null ? null : new Block(prefix, shown.sinceMillis(), shown.endMillis());
   }
 
+  OlderBlocks.@Nullable Span spanOf(Prefix prefix) {
+    Shown it = blocks.get(prefix);
+    return it == null
+        ? null
+        : new OlderBlocks.Span(it.sinceMillis(), it.quorumMillis(), it.endMillis());
+  }
+
+  /** Whether the evidence shows that the prefix's block has held since a time, with no break. */
+  boolean hasHeldFrom(Prefix prefix, long fromMillis, long nowMillis) {
+    for (long millis = fromMillis; policy.promotedMillis() <= millis; ) {
+      SiteTally.Result found = tally(prefix, millis, nowMillis);
+      long lastMillis = found.newestMillis() + rule.holdMillis() - 1;
+      if (found.sites() < rule.sites() || lastMillis <= millis) {
+        break;
+      } else if (lastMillis >= Objects.requireNonNull(blocks.get(prefix)).sinceMillis()) {
+        return true;
+      }
+      millis = lastMillis;
+    }
+    return false;
+  }
+
   Set<Prefix> snapshot() {
     return blocks.snapshot();
   }
@@ -140,12 +163,13 @@ final class EarlyBlocks {
     return true;
   }
 
-  /** A block begins with the verdict that completes it, which a restart finds again. */
+  /** A block begins with the verdict that completes it. */
   void review(Prefix prefix, boolean isEligible, long nowMillis) {
     reviews++;
     Shown before = blocks.get(prefix);
     boolean hasRoom = blocks.size() - (before == null ? 0 : 1) < rule.cap();
-    SiteTally.Result found = isEligible && hasRoom ? tally(prefix, nowMillis) : null;
+    SiteTally.Result found =
+        isEligible && hasRoom ? tally(prefix, Long.MAX_VALUE, nowMillis) : null;
     long newestMillis = found == null ? 0 : Math.min(found.newestMillis(), nowMillis);
     long untilMillis = newestMillis + rule.holdMillis();
     if (found == null || found.sites() < rule.sites() || untilMillis <= nowMillis) {
@@ -161,16 +185,17 @@ final class EarlyBlocks {
     blocks.remove(prefix);
   }
 
-  /** Of the live accusations that no quorum of clears and no lift has ended. */
-  SiteTally.Result tally(Prefix prefix, long nowMillis) {
+  /** Of the live accusations up to a time that no quorum of clears and no lift has ended. */
+  SiteTally.Result tally(Prefix prefix, long upToMillis, long nowMillis) {
     long fromMillis =
         Math.max(nowMillis - lifeMillis + 1, certification.certified(prefix).clearMillis());
-    long liftedMillis = policy.liftsByPrefix().getOrDefault(prefix, Timing.NEVER);
+    long firstMillis =
+        Math.max(fromMillis, policy.liftsByPrefix().getOrDefault(prefix, Timing.NEVER) + 1);
     return tally.of(
         prefix,
         certification.evidence(),
         certification.weights(),
         rule.siteShare(),
-        millis -> millis >= fromMillis && millis > liftedMillis && !policy.liftsAll(millis));
+        millis -> millis >= firstMillis && millis <= upToMillis && !policy.liftsAll(millis));
   }
 }

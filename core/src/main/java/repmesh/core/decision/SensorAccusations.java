@@ -23,14 +23,20 @@ final class SensorAccusations {
    *
    * @param stampMillis from which that was worked out, if it was read back from the log. Or NEVER
    * @param firstUptimeMillis since when the prefix has been accused without a break
+   * @param hasNewWatch the node first saw it and its watch together during a pause
    */
-  record Accusation(Prefix prefix, long uptimeMillis, long stampMillis, long firstUptimeMillis) {
+  record Accusation(
+      Prefix prefix,
+      long uptimeMillis,
+      long stampMillis,
+      long firstUptimeMillis,
+      boolean hasNewWatch) {
     Accusation(Prefix prefix, long uptimeMillis, long stampMillis) {
-      this(prefix, uptimeMillis, stampMillis, uptimeMillis);
+      this(prefix, uptimeMillis, stampMillis, uptimeMillis, false);
     }
 
-    Accusation from(long first) {
-      return new Accusation(prefix, uptimeMillis, stampMillis, first);
+    Accusation from(long first, boolean isWatchNew) {
+      return new Accusation(prefix, uptimeMillis, stampMillis, first, isWatchNew);
     }
   }
 
@@ -66,18 +72,18 @@ final class SensorAccusations {
     Accusation held = byPrefix.get(accusation.prefix);
     long first =
         Math.min(accusation.uptimeMillis, held == null ? Long.MAX_VALUE : held.firstUptimeMillis);
+    boolean hasNewWatch = held != null && held.hasNewWatch;
     if (held == null || held.uptimeMillis < accusation.uptimeMillis) {
       removeIfBefore(accusation.prefix, accusation.uptimeMillis);
       byAge.add(accusation);
       held = accusation;
     }
-    byPrefix.put(held.prefix, held.firstUptimeMillis == first ? held : held.from(first));
+    byPrefix.put(
+        held.prefix, held.firstUptimeMillis == first ? held : held.from(first, hasNewWatch));
   }
 
-  /** It blocks only from then on. */
-  void postpone(Prefix prefix, long uptimeMillis) {
-    byPrefix.computeIfPresent(
-        prefix, (_, held) -> held.from(Math.max(held.firstUptimeMillis, uptimeMillis)));
+  void markNewWatch(Prefix prefix) {
+    byPrefix.computeIfPresent(prefix, (_, held) -> held.from(held.firstUptimeMillis, true));
   }
 
   void removeIfBefore(Prefix prefix, long uptimeMillis) {

@@ -12,7 +12,7 @@ import repmesh.core.log.entry.Prefix;
 /** Adds up a prefix's accusations site by site. Each seat counts once. */
 final class SiteTally {
   /** So many sites have their share, and this is the newest of their verdicts. */
-  record Result(int sites, long newestMillis) {}
+  record Result(int sites, long newestMillis, boolean makesAWatch) {}
 
   private @Nullable Weights counted;
   private byte[] highest = {};
@@ -47,13 +47,17 @@ final class SiteTally {
     long barPerSeat = Math.round(share * Entry.CERTAIN * Weights.FULL);
     int sites = 0;
     long newest = 0;
+    int accusing = 0;
+    long sum = 0;
     for (int site = 0; site < seats.length; site++) {
+      accusing += newestMillis[site] > 0 ? 1 : 0;
+      sum += sums[site];
       if (sums[site] >= barPerSeat * Math.max(1, seats[site])) {
         sites++;
         newest = Math.max(newest, newestMillis[site]);
       }
     }
-    return new Result(sites, newest);
+    return new Result(sites, newest, accusing >= Weights.WATCH_SITES && sum >= weights.watchBar());
   }
 
   /** Seats and not their weights, or a site of discredited liars would still be a whole site. */

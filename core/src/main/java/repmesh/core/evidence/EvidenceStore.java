@@ -14,7 +14,9 @@ import repmesh.core.host.Timing;
 import repmesh.core.host.Worker;
 import repmesh.core.log.EvidenceBudget;
 import repmesh.core.log.PackedEntries;
+import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Rules;
@@ -63,7 +65,8 @@ public final class EvidenceStore {
   /** A watch's timer, and what the listener keeps of it. */
   private static final int WATCH_BYTES = 64;
 
-  private final long lifeMillis;
+  private final Rules rules;
+  private final Salt salt;
   private final Worker worker;
   private final PrefixTable table;
   private final Retention retention;
@@ -95,7 +98,9 @@ public final class EvidenceStore {
   /** {@code worker} files the pages. All that reads or changes the store first lets it finish. */
   public EvidenceStore(Rules rules, Weights weights, Salt salt, Worker worker) {
     this.worker = worker;
-    lifeMillis = rules.lifeMillis();
+    this.rules = rules;
+    this.salt = salt;
+    long lifeMillis = rules.lifeMillis();
     table = new PrefixTable(salt);
     retention = new Retention();
     budget = new EvidenceBudget(weights.roster());
@@ -200,14 +205,41 @@ public final class EvidenceStore {
     worker.submit(() -> fileNow(reporter, number, stampMillis, packed));
   }
 
+  /** An empty store that fits beside this one, while it is no more than half full. */
+  public EvidenceStore newSlice() {
+    var slice = new EvidenceStore(rules, weights(), salt);
+    slice.shareOut(Long.MAX_VALUE, Long.MAX_VALUE);
+    slice.limitTo(mostBytes / 4);
+    return slice;
+  }
+
+  public boolean isHalfFull() {
+    return takenBytes() > mostBytes / 2;
+  }
+
+  /** Files the other store's verdicts on the prefix. No want of memory drops these. */
+  public void restore(Prefix prefix, EvidenceStore from) {
+    finish();
+    from.forEachKeptVerdict(
+        prefix,
+        (reporter, stance, confidence, stampMillis) -> {
+          Kind kind = stance == Stance.ATTACK ? Kind.ATTACK : Kind.CLEAR;
+          var verdict = new Entry(kind, prefix, Category.OTHER, confidence);
+          fileNow(
+              reporter | PageTable.RESTORED, 0, stampMillis, PackedEntries.of(List.of(verdict)));
+        });
+  }
+
   /** Filing pays for its own seals, so that no replay or flood outruns them. */
-  private void fileNow(int reporter, long number, long stampMillis, PackedEntries entries) {
-    if (stampMillis < retention.horizonMillis() || !retention.keeps(reporter, stampMillis)) {
+  private void fileNow(int source, long number, long stampMillis, PackedEntries entries) {
+    if (!retention.counts(PageTable.row(source, stampMillis))) {
       return;
     }
-    int filed = filer.file(reporter, stampMillis, entries);
+    int reporter = PageTable.reporterIn(source);
+    int filed = filer.file(source, stampMillis, entries);
     // To file a page twice changes no tally, but it would count twice toward the share.
-    retention.add(reporter, stampMillis, hasLoaded(reporter, number) ? 0 : filed);
+    boolean isNew = source == reporter && !hasLoaded(reporter, number);
+    retention.add(reporter, stampMillis, isNew ? filed : 0);
     if (writer != null) {
       writer.filed(reporter, number, stampMillis, filed, entries);
       if (writer.listedBytes() > MOST_LISTED_BYTES) {
@@ -387,10 +419,17 @@ public final class EvidenceStore {
 
   /** Whether it has had no room for verdicts that could still make a quorum. */
   public boolean lacksLiveVerdicts() {
+    return lostUntilMillis() > deadMillis();
+  }
+
+  /** It has had room for every verdict from this time on that could count. */
+  public long lostUntilMillis() {
     finish();
-    return retention.hasShedSince(deadMillis(), alerts.weights())
-        || (doubtedUntilMillis > deadMillis()
-            && retention.hasDroppedSince(deadMillis(), alerts.weights()));
+    return retention.lostUntilMillis(weights(), doubtedUntilMillis > deadMillis());
+  }
+
+  public Weights weights() {
+    return alerts.weights();
   }
 
   /** Whether it has had room for all the reporter's verdicts from that time on. */
@@ -401,7 +440,7 @@ public final class EvidenceStore {
 
   /** By the clock: the horizon stands still for as long as seats say that they lack verdicts. */
   private long deadMillis() {
-    return nowMillis - lifeMillis - Timing.PROMISE_MILLIS;
+    return nowMillis - rules.lifeMillis() - Timing.PROMISE_MILLIS;
   }
 
   void limitTo(long bytes) {

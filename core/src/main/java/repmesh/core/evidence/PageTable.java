@@ -11,8 +11,11 @@ final class PageTable {
   private static final int ID_MASK = (1 << ID_BITS) - 1;
   private static final int CHUNK_BITS = 12;
   private static final int CHUNK_MASK = (1 << CHUNK_BITS) - 1;
-  private static final int REPORTER_BITS = 20;
+  private static final int SOURCE_BITS = 21;
   private static final int LEAST_ROWS = 1 << 10;
+
+  /** A page's source is its reporter, with this bit if the page is only a restored verdict. */
+  static final int RESTORED = 1 << (SOURCE_BITS - 1);
 
   /** So that every node, and every test, soon sees the numbers wrap. */
   private static final long FIRST_PAGE = ID_MASK - 100;
@@ -50,15 +53,23 @@ final class PageTable {
     return (int) page << VerdictBuffer.CONFIDENCE_BITS | confidence;
   }
 
+  static long row(int source, long stampMillis) {
+    return stampMillis << SOURCE_BITS | source;
+  }
+
+  static int sourceIn(long row) {
+    return (int) row & ((1 << SOURCE_BITS) - 1);
+  }
+
   static int reporterIn(long row) {
-    return (int) row & ((1 << REPORTER_BITS) - 1);
+    return (int) row & (RESTORED - 1);
   }
 
   static long stampMillisIn(long row) {
-    return row >>> REPORTER_BITS;
+    return row >>> SOURCE_BITS;
   }
 
-  long add(int reporter, long stampMillis) {
+  long add(int source, long stampMillis) {
     int index = chunkOf(next);
     if (chunks[index] == null) {
       chunks[index] = new Chunk();
@@ -66,7 +77,7 @@ final class PageTable {
     if (size() == rows.length) {
       resize(2 * rows.length);
     }
-    rows[(int) next & (rows.length - 1)] = stampMillis << REPORTER_BITS | reporter;
+    rows[(int) next & (rows.length - 1)] = row(source, stampMillis);
     newestMillis = Math.max(newestMillis, stampMillis);
     chunks[index].oldestMillis = Math.min(chunks[index].oldestMillis, stampMillis);
     chunks[index].ceilingMillis = newestMillis;

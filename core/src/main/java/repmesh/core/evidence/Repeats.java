@@ -59,7 +59,7 @@ final class Repeats {
       if (confidence == 0) {
         continue;
       }
-      int reporter = PageTable.reporterIn(rows[i]);
+      int reporter = PageTable.sourceIn(rows[i]);
       boolean isGuest = Reporter.isGuest(reporter);
       // Both tables add one.
       int middle = (isGuest ? ofGuests.get(reporter) : newestOfSeat[reporter]) - 1;

@@ -79,7 +79,8 @@ final class Retention {
   /** Of a row of the {@link PageTable}. */
   boolean counts(long row) {
     long stampMillis = PageTable.stampMillisIn(row);
-    return stampMillis >= horizonMillis && keeps(PageTable.reporterIn(row), stampMillis);
+    return stampMillis >= horizonMillis
+        && ((row & PageTable.RESTORED) != 0 || keeps(PageTable.reporterIn(row), stampMillis));
   }
 
   void add(int reporter, long stampMillis, int verdicts) {
@@ -177,19 +178,17 @@ final class Retention {
     }
   }
 
-  /** Whether a reporter with weight has lost a verdict that may be so new, for want of memory. */
-  boolean hasShedSince(long millis, Weights weights) {
-    return commonFloorMillis > millis
-        || (shedUntilMillis > millis
-            && logs.values().stream()
-                .anyMatch(log -> log.shedUntilMillis > millis && weights.of(log.reporter) > 0));
-  }
-
-  /** The same, or for going beyond its share. */
-  boolean hasDroppedSince(long millis, Weights weights) {
-    return highestFloorMillis > millis
-        && logs.values().stream()
-            .anyMatch(log -> log.floorMillis > millis && weights.of(log.reporter) > 0);
+  /**
+   * No reporter with weight has lost a verdict from then on for want of memory, or if {@code
+   * countsShares}, for going beyond its share.
+   */
+  long lostUntilMillis(Weights weights, boolean countsShares) {
+    return (countsShares ? highestFloorMillis : shedUntilMillis) <= horizonMillis
+        ? commonFloorMillis
+        : logs.values().stream()
+            .filter(log -> weights.of(log.reporter) > 0)
+            .mapToLong(log -> countsShares ? log.floorMillis : log.shedUntilMillis)
+            .reduce(commonFloorMillis, Math::max);
   }
 
   /** Whether enough has been dropped to pay for a round of seals. */

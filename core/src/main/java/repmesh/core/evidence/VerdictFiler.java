@@ -51,9 +51,9 @@ final class VerdictFiler {
   }
 
   /** Returns how many verdicts it has. The last of them wait for {@link #flush}. */
-  int file(int reporter, long stampMillis, PackedEntries entries) {
-    long page = pages.add(reporter, stampMillis);
-    int weight = alerts.weights().of(reporter);
+  int file(int source, long stampMillis, PackedEntries entries) {
+    long page = pages.add(source, stampMillis);
+    int weight = alerts.weights().of(PageTable.reporterIn(source));
     int count = 0;
     for (int i = 0; i < entries.size(); i++) {
       Kind kind = entries.kind(i);

@@ -20,7 +20,7 @@ public final class Weights {
   static final long ANY_TALLY = 2 * FULL_VOTE * Reporter.FIRST_GUEST;
 
   /** A watch needs accusers at so many sites. */
-  static final int WATCH_SITES = 3;
+  public static final int WATCH_SITES = 3;
 
   private static final int POINT = 100;
 

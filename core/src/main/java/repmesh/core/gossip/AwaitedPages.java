@@ -50,12 +50,17 @@ public final class AwaitedPages {
    * mark it may be one that no other node can get.
    */
   public long lastToList(int log) {
+    long unbroken = logs.lastIfUnbroken(log, sinceMillis(log));
+    if (unbroken > 0 && logs.followsPages(log)) {
+      return unbroken;
+    }
     long last = lastWithoutGap(log);
     return Math.max(lastThatCounts(log, last), Math.min(last, log < marks.length ? marks[log] : 0));
   }
 
   public boolean hasAllUpTo(int log, long page) {
-    return page <= logs.of(log).givenUpTo()
+    return page <= logs.lastIfUnbroken(log, sinceMillis(log))
+        || page <= logs.of(log).givenUpTo()
         || page <= lastWithoutGap(log)
         || (membership.directory().find(log) != null && !logs.followsPages(log));
   }

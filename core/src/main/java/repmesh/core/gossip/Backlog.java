@@ -40,7 +40,7 @@ final class Backlog {
    * Once in each tick.
    *
    * @param newsWaits see {@link RelayLinks}
-   * @param stretchMillis see {@link Congestion#stretchMillis}
+   * @param stretchMillis see {@link PagePace#stretchMillis}
    * @param heard the stamp up to which a wide majority of the logs has been heard
    * @param relayed grows while the relay brings a wide majority of the logs
    */

@@ -31,9 +31,6 @@ final class Congestion {
    */
   private static final long STALE_MILLIS = 750;
 
-  private static final long RISE_MILLIS_PER_TICK = 32;
-  private static final long FADE_MILLIS_PER_TICK = 4;
-
   /** By seat, how old its newest heartbeat was when it came. */
   private int[] transits = {};
 
@@ -70,15 +67,11 @@ final class Congestion {
       Roster roster,
       IntPredicate isHeard) {
     boolean isShort = framesWait || 2 * (uptimeMillis - tickMillis) > 3 * Timing.TICK_MILLIS;
+    long passedMillis = Math.clamp(uptimeMillis - tickMillis, 0, MOST_MILLIS);
     tickMillis = uptimeMillis;
     long ownMillis = isShort ? medianTransitMillis(roster) : 0;
-    // The gap hides the shortage that called for it, so a report fades slowly.
-    long nextMillis =
-        framesWait && newsWaits
-            ? Math.max(heldMillis, USUAL_MILLIS) + RISE_MILLIS_PER_TICK
-            : heldMillis - FADE_MILLIS_PER_TICK;
-    heldMillis = Math.min(Math.max(ownMillis, nextMillis), STALE_MILLIS);
-    long millis = Math.max(ownMillis, heldMillis);
+    heldMillis = heldAfter(passedMillis, framesWait && newsWaits ? MOST_MILLIS : ownMillis);
+    long millis = ownMillis > STALE_MILLIS ? Math.max(ownMillis, heldMillis) : heldMillis;
     reportedMillis = millis > USUAL_MILLIS ? millis : 0;
     delayMillis =
         Math.max(
@@ -100,14 +93,26 @@ final class Congestion {
     return gapMillis;
   }
 
-  /** How much further apart than usual heartbeats are. */
-  long stretchMillis() {
-    return Math.max(0, gapMillis() + Timing.TICK_MILLIS - Timing.HEARTBEAT_MILLIS);
+  /** Whether most seats report a delay with which the mesh is stale. */
+  boolean areMostLate() {
+    return delayMillis > STALE_MILLIS;
   }
 
   /** How much longer than usual an item takes to come. */
   long lateMillis() {
     return Math.max(0, delayMillis - USUAL_MILLIS);
+  }
+
+  /**
+   * No gap prevents a single stall, so a report rises by degrees. The gap hides the shortage that
+   * called for it, so it fades slowly. A gap that makes the mesh stale is slower to come and
+   * quicker to go, but stays until the queues have drained.
+   */
+  private long heldAfter(long passedMillis, long aimMillis) {
+    long riseMillis = passedMillis / (heldMillis < STALE_MILLIS ? 4 : 16);
+    long fadeMillis = Math.ceilDiv(passedMillis, heldMillis > STALE_MILLIS ? 8 : 32);
+    return Math.clamp(
+        aimMillis, heldMillis - fadeMillis, Math.max(heldMillis, USUAL_MILLIS) + riseMillis);
   }
 
   private long reportedBy(int count, Roster roster, IntPredicate isHeard) {

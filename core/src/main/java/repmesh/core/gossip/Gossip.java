@@ -96,6 +96,7 @@ public final class Gossip {
 
   private boolean hasFailedToLoad;
   private boolean isReplayed;
+  private boolean hasJustTicked;
   private long passingUntilMillis = Long.MIN_VALUE;
   private boolean isTakingHistory;
 
@@ -129,7 +130,8 @@ public final class Gossip {
     passed = new PassedPages(logs, listener, this::hearSaved);
     routes = new Routes(peers, membership::directory, logs::mayBeLive, random);
     compactItems = new CompactItems(peers, signatures, membership, clock, logs, diagnostics);
-    relayer = new Relayer(peers, membership, routes, holdings, intake, compactItems, listener);
+    relayer =
+        new Relayer(peers, clock, membership, routes, holdings, intake, compactItems, listener);
     partners = new Partners(peers, membership, clock, logs, patience, random);
     var holders = new LikelyHolders(peers, membership, routes, logs, random);
     awaited = new AwaitedPages(logs, membership, clock, rules.spanMillis());
@@ -236,6 +238,10 @@ public final class Gossip {
     return logs.isBehind() || isFarBehind();
   }
 
+  public PagePace pace() {
+    return logs.pace();
+  }
+
   /** The gap between pages that a mesh which is short of CPU keeps, or else 0. */
   public long congestedGapMillis() {
     return logs.congestion().gapMillis();
@@ -261,7 +267,12 @@ public final class Gossip {
 
   /** Whether frames wait, and it has read no wide majority's heartbeats of the last 2 s. */
   public boolean isFarBehind() {
-    return logs.backlog().lagMillis() > Timing.SPREAD_MILLIS + logs.congestion().stretchMillis();
+    return logs.backlog().lagMillis() > Timing.SPREAD_MILLIS + logs.pace().stretchMillis();
+  }
+
+  /** Whether it is so short of CPU that the newest votes wait, which all else should yield to. */
+  public boolean isBusyWithVotes() {
+    return relayer.isBusyWithVotes();
   }
 
   /** Whether it leaves most late pages to the refill. */
@@ -292,6 +303,11 @@ public final class Gossip {
   public @Nullable Page heardPage(int reporter, long number) {
     Page cached = holdings.cache().get(reporter, number);
     return cached != null ? cached : holdings.saved().get(reporter, number);
+  }
+
+  /** The highest number of a saved page of the log that is at most that one, or 0. */
+  public long savedPageUpTo(int reporter, long number) {
+    return holdings.saved().floor(reporter, number);
   }
 
   /** The header of the last page of a log that this node has heard. */
@@ -363,7 +379,9 @@ public final class Gossip {
     if (!clock.isKnown()) {
       return;
     }
-    logs.reviewBacklog(peers.backlogMillis(), relayer.links().review());
+    hasJustTicked = true;
+    logs.reviewBacklog(
+        Math.max(peers.backlogMillis(), relayer.putOffMillis()), relayer.newsWaits());
     logs.moveHorizon(horizonMillis.getAsLong());
     loadLastPages();
     replay();
@@ -385,6 +403,11 @@ public final class Gossip {
   /** Sends what has gathered, and returns the uptime at which to call again at the latest. */
   public long poll() {
     long dueMillis = relayer.poll(clock.uptimeMillis());
+    int leastPages = hasJustTicked ? 1 : 0;
+    hasJustTicked = false;
+    if (relayer.hearPutOff(leastPages)) {
+      return clock.uptimeMillis();
+    }
     // Live frames go first, but for one step in each tick.
     return peers.backlogMillis() <= Timing.TICK_MILLIS && replay()
         ? clock.uptimeMillis()

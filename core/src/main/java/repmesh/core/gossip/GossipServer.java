@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import repmesh.core.host.Every;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Page;
@@ -30,7 +29,7 @@ final class GossipServer {
   private final Holdings holdings;
 
   /** A question that has waited here for long has a cursor that is no longer known. */
-  private final Every listsWhileBehind = new Every(Timing.SPREAD_MILLIS / 4);
+  private long nextListMillis;
 
   GossipServer(Peers peers, MeshClock clock, Holdings holdings) {
     this.peers = peers;
@@ -47,10 +46,14 @@ final class GossipServer {
     var salt = new Salt(sweep.nonce());
     ArrivalFeed feed = holdings.feed();
     feed.advance(clock.uptimeMillis());
-    if (!feed.knows(sweep.cursor())
-        && holdings.logs().isBehind()
-        && !listsWhileBehind.isDue(clock.uptimeMillis())) {
-      return;
+    if (!feed.knows(sweep.cursor()) && holdings.logs().isBehind()) {
+      if (clock.uptimeMillis() < nextListMillis) {
+        return;
+      }
+      long lagMillis = holdings.logs().backlog().ownLagMillis();
+      nextListMillis =
+          clock.uptimeMillis()
+              + Math.clamp(lagMillis, Timing.SPREAD_MILLIS / 4, Timing.PROMISE_MILLIS / 2);
     }
     List<ItemRef> refs = feed.knows(sweep.cursor()) ? new ArrayList<>() : listLogs(salt);
     refs.addAll(feed.since(sweep.cursor(), sweep.sums(), salt, clock.uptimeMillis()));

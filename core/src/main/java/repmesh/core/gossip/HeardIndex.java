@@ -23,6 +23,8 @@ final class HeardIndex {
   enum Stamp {
     /** Of its newest heartbeat. */
     NEWEST,
+    /** The same, but for those that were heard ahead of their turn. */
+    READ,
     /** Of the newest item that came unasked. */
     RELAYED,
     /** See {@link Gossip#heardUntilMillis}. */
@@ -30,7 +32,11 @@ final class HeardIndex {
     /** Every page that is stamped so late is in the last run. */
     LAST_RUN_FROM,
     /** When the author last said that its log ends in that run. */
-    LAST_RUN_UNTIL
+    LAST_RUN_UNTIL,
+    /** Of its last page, or NEVER if that is of the old format. */
+    LAST_PAGE,
+    /** No stamp, but the number of that page. */
+    LAST_NUMBER
   }
 
   private static final int STAMPS = Stamp.values().length;

@@ -30,6 +30,7 @@ final class HeardLog {
   private long lostUpTo;
   private long givenUpTo;
   private long highest;
+  private long noticed;
   private long oldEntries;
   private long skippedMillis = NEVER;
 
@@ -57,6 +58,13 @@ final class HeardLog {
   /** The highest page number that the reporter is known to have signed. */
   long highest() {
     return highest;
+  }
+
+  /** The page after the highest as of the last call. */
+  long takeFirstUnnoticed() {
+    long first = noticed + 1;
+    noticed = highest;
+    return first;
   }
 
   void named(long page) {

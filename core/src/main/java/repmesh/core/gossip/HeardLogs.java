@@ -11,6 +11,7 @@ import repmesh.core.host.Timing;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
+import repmesh.core.log.PageHeader;
 import repmesh.core.membership.Membership;
 import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Reporter;
@@ -27,6 +28,7 @@ final class HeardLogs {
   private final Rules rules;
   private final Backlog backlog = new Backlog();
   private final Congestion congestion = new Congestion();
+  private final PagePace pace = new PagePace(congestion::gapMillis);
   private final HeardIndex index = new HeardIndex();
 
   private final Int2ObjectMap<HeardLog> logs = new Int2ObjectOpenHashMap<>();
@@ -67,16 +69,29 @@ final class HeardLogs {
     return index;
   }
 
+  PagePace pace() {
+    return pace;
+  }
+
   Congestion congestion() {
     return congestion;
   }
 
-  void beat(HeardLog log, Heartbeat heartbeat) {
+  /** The items that came before it have waited for {@code unreadMillis}. */
+  void beat(HeardLog log, Heartbeat heartbeat, long unreadMillis) {
     GossipSection said = GossipSection.in(heartbeat.sections());
     log.beat(heartbeat, said.lostUpTo());
     congestion.heard(
-        log.reporter(), clock.nowMillis() - heartbeat.stampMillis(), said.delayMillis());
+        log.reporter(),
+        clock.nowMillis() - heartbeat.stampMillis() + unreadMillis,
+        said.delayMillis());
     changed(log);
+  }
+
+  void read(int reporter, long stampMillis) {
+    if (stampMillis > index.millis(reporter, HeardIndex.Stamp.READ)) {
+      index.set(reporter, HeardIndex.Stamp.READ, stampMillis);
+    }
   }
 
   /** Comes after each change of a log, and before anyone else hears of it. */
@@ -88,6 +103,18 @@ final class HeardLogs {
         HeardIndex.Stamp.LAST_RUN_FROM,
         Math.max(log.runs().lastRunFromMillis(), log.readFromMillis()));
     index.set(log.reporter(), HeardIndex.Stamp.LAST_RUN_UNTIL, log.runs().lastRunUntilMillis());
+    PageHeader last = log.runs().last();
+    index.set(
+        log.reporter(), HeardIndex.Stamp.LAST_PAGE, last.isLegacy() ? NEVER : last.stampMillis());
+    index.set(log.reporter(), HeardIndex.Stamp.LAST_NUMBER, last.number());
+  }
+
+  /** A short cut: a seat's last page, if it is of that time or later with no gap since. Else 0. */
+  long lastIfUnbroken(int reporter, long sinceMillis) {
+    return sinceMillis >= index.millis(reporter, HeardIndex.Stamp.LAST_RUN_FROM)
+            && index.millis(reporter, HeardIndex.Stamp.LAST_PAGE) > Math.max(NEVER, sinceMillis)
+        ? index.millis(reporter, HeardIndex.Stamp.LAST_NUMBER)
+        : 0;
   }
 
   long completeUntilMillis(int reporter, long sinceMillis) {
@@ -116,6 +143,7 @@ final class HeardLogs {
         && stampMillis <= index.millis(reporter, HeardIndex.Stamp.NEWEST)) {
       logsRelayed += beforeMillis == NEVER ? 1 : 0;
       index.set(reporter, HeardIndex.Stamp.RELAYED, stampMillis);
+      read(reporter, stampMillis);
       return true;
     }
     return false;
@@ -157,9 +185,9 @@ final class HeardLogs {
     backlog.review(
         backlogMillis,
         newsWaits,
-        congestion.stretchMillis(),
+        pace.stretchMillis(),
         clock.nowMillis(),
-        () -> reachedByWide(HeardIndex.Stamp.NEWEST),
+        () -> reachedByWide(HeardIndex.Stamp.READ),
         () -> Math.max(logsRelayed, reachedByWide(HeardIndex.Stamp.RELAYED)));
     long sinceMillis = backlog.heardMillis() - Timing.PROMISE_MILLIS;
     congestion.review(
@@ -168,7 +196,10 @@ final class HeardLogs {
         newsWaits,
         membership.inForce(),
         seat -> newestMillis(seat) > sinceMillis);
-    skipsAhead = isBehind() && (isOvertaken() || awaitsRefill());
+    skipsAhead =
+        isBehind()
+            && ((isOvertaken() && backlog.ownLagMillis() > Timing.PROMISE_MILLIS)
+                || awaitsRefill());
     skippedUntilMillis = skipsAhead && newsWaits ? clock.nowMillis() : skippedUntilMillis;
   }
 
@@ -229,8 +260,11 @@ final class HeardLogs {
   }
 
   boolean isSilent(int reporter) {
-    return clock.nowMillis() - newestMillis(reporter) > silentMillis()
-        && !isUnread(reporter, clock.nowMillis());
+    return isSilent(reporter, clock.nowMillis());
+  }
+
+  boolean isSilent(int reporter, long nowMillis) {
+    return nowMillis - newestMillis(reporter) > silentMillis() && !isUnread(reporter, nowMillis);
   }
 
   /** Just after a start, or while most heartbeats wait to be read, silence says nothing. */
@@ -241,7 +275,7 @@ final class HeardLogs {
   }
 
   long silentMillis() {
-    return SILENT_MILLIS + congestion.stretchMillis() + 2 * congestion.lateMillis();
+    return SILENT_MILLIS + pace.stretchMillis() + 2 * congestion.lateMillis();
   }
 
   long memoryMillis() {
@@ -297,8 +331,14 @@ final class HeardLogs {
 
   /** The others certify without this node. If all are late, none must leave its reading to them. */
   private boolean isOvertaken() {
-    return backlog.ownLagMillis() > Timing.PROMISE_MILLIS / 2
-        && certifiedMillis - backlog.heardMillis() > Timing.SPREAD_MILLIS;
+    return certifiedMillis > backlog.heardMillis();
+  }
+
+  /** Only while claims get certified. If most are late, those may need this node's endorsement. */
+  boolean putsVotesFirst() {
+    return congestion.areMostLate()
+        ? isOvertaken()
+        : certifiedMillis > backlog.heardMillis() - Timing.PROMISE_MILLIS;
   }
 
   private boolean awaitsRefill() {

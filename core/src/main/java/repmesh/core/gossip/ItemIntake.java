@@ -84,7 +84,7 @@ final class ItemIntake {
    */
   boolean take(int peer, Item item, Source source) {
     SignedHead signed = item.signed();
-    if (!clock.isKnown() || isAhead(signed) || !logs.followsHeartbeats(item.reporter())) {
+    if (!mayTake(signed)) {
       return false;
     }
     HeardLog log = logs.of(item.reporter());
@@ -112,7 +112,8 @@ final class ItemIntake {
       return isNewPage;
     }
     if (heartbeat != null) {
-      logs.beat(log, heartbeat);
+      logs.beat(log, heartbeat, 0);
+      logs.read(item.reporter(), signed.stampMillis());
       listener.heartbeat(heartbeat);
     }
     ItemRef.Sort sort = sortOf(isNewPage, heartbeat != null);
@@ -124,6 +125,32 @@ final class ItemIntake {
       diagnostics.count(source == Source.FETCHED ? "pages_pulled" : "pages_relayed");
     }
     return sort != null;
+  }
+
+  /**
+   * Hears only the heartbeat of an item that is put off, and tells whether that was new. The pages
+   * that it names are not taken for missing, so it must name some: else it would end the log.
+   */
+  boolean takeAhead(int peer, Item item, Source source, long unreadMillis) {
+    SignedHead signed = item.signed();
+    if (!mayTake(signed) || signed.head().number() == 0) {
+      return false;
+    }
+    HeardLog log = logs.of(item.reporter());
+    Heartbeat heartbeat = newHeartbeat(item, log);
+    if (heartbeat == null || (source == Source.RELAYED && !isGenuine(peer, signed))) {
+      return false;
+    }
+    provesFork(item, Fit.USELESS);
+    logs.beat(log, heartbeat, unreadMillis);
+    listener.heartbeat(heartbeat);
+    holdings.feed().add(ItemRef.Sort.HEARTBEAT, signed, true, clock.uptimeMillis());
+    diagnostics.count("heartbeats_heard_ahead");
+    return true;
+  }
+
+  private boolean mayTake(SignedHead signed) {
+    return clock.isKnown() && !isAhead(signed) && logs.followsHeartbeats(signed.reporter());
   }
 
   /** Takes the answer to a refill, in which each log's pages go down. */

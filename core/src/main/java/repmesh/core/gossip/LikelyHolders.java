@@ -22,7 +22,7 @@ final class LikelyHolders {
 
   private static final double DIALS_PER_MILLI = 0.001;
 
-  /** Within the time after which a link that is not needed can be closed. */
+  /** In 2 s. */
   private static final int DIALS_AT_ONCE = 8;
 
   private final Peers peers;

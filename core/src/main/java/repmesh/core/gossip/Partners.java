@@ -96,9 +96,10 @@ final class Partners {
     partners.values().removeIf(this::isSpent);
     var heard = new IntArrayList();
     var silent = new IntArrayList();
-    for (Reporter seat : membership.directory().roster().seats()) {
-      if (seat.number() != peers.self()) {
-        (logs.isSilent(seat.number()) ? silent : heard).add(seat.number());
+    long nowMillis = clock.nowMillis();
+    for (int seat : membership.directory().roster().seatNumbers()) {
+      if (seat != peers.self()) {
+        (logs.isSilent(seat, nowMillis) ? silent : heard).add(seat);
       }
     }
     long reach = (long) heard.size() * linked.size();

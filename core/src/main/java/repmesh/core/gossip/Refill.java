@@ -3,8 +3,6 @@ package repmesh.core.gossip;
 import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -86,9 +84,6 @@ final class Refill {
 
   private final Map<Integer, Question> questions = new TreeMap<>();
   private final Int2IntOpenHashMap timeouts = new Int2IntOpenHashMap();
-
-  /** For each log, the page up to which its gaps have been noticed. */
-  private final Int2LongMap noticed = new Int2LongOpenHashMap();
 
   private long offersSweptMillis = NEVER;
   private long sweptMillis = NEVER;
@@ -210,7 +205,7 @@ final class Refill {
   }
 
   private void notice(HeardLog log) {
-    PageSearch search = searches.get(log.reporter());
+    PageSearch search = searches.isEmpty() ? null : searches.get(log.reporter());
     PageSearch.Shortfall shortfall = search == null ? null : search.shortfall();
     if (search != null && shortfall != null) {
       if (logs.lacksAny(log, shortfall.first(), shortfall.last())) {
@@ -222,7 +217,7 @@ final class Refill {
       }
       search.settle();
     }
-    long first = noticed.put(log.reporter(), log.highest()) + 1;
+    long first = log.takeFirstUnnoticed();
     if (first <= log.highest() && logs.lacksAny(log, first, log.highest())) {
       // Most such pages are on their way, or about to be offered.
       searchOf(log)
@@ -385,7 +380,7 @@ final class Refill {
 
   /** A busy node that refills is always a little behind, and would else get few pages a second. */
   private boolean isLate() {
-    return logs.backlog().lagMillis() > 2 * Timing.HEARTBEAT_MILLIS;
+    return logs.backlog().lagMillis() > 2 * Timing.HEARTBEAT_MILLIS + logs.pace().stretchMillis();
   }
 
   private void close(int holder, IntFunction<Answer> answerForLog) {

@@ -2,6 +2,7 @@ package repmesh.core.gossip;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.function.IntPredicate;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Timing;
 
@@ -40,7 +41,7 @@ final class RelayLinks {
   }
 
   /** Once in each tick. Tells whether frames mostly wait on some link that brings news. */
-  boolean review() {
+  boolean review(IntPredicate hasUnread) {
     double kept = 1 - 1.0 / MEAN_TICKS;
     boolean newsWaits = false;
     for (Int2ObjectMap.Entry<Link> each : links.int2ObjectEntrySet()) {
@@ -49,7 +50,7 @@ final class RelayLinks {
       link.bytes = kept * (link.bytes + (double) (bytes - link.countedBytes));
       link.countedBytes = bytes;
       link.newsBytes *= kept;
-      link.waitingTicks = kept * link.waitingTicks + (peers.hasUnread(each.getIntKey()) ? 1 : 0);
+      link.waitingTicks = kept * link.waitingTicks + (hasUnread.test(each.getIntKey()) ? 1 : 0);
       newsWaits |=
           2 * link.waitingTicks > MEAN_TICKS && MOST_BYTES_PER_NEWS * link.newsBytes > link.bytes;
     }

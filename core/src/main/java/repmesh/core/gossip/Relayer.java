@@ -2,16 +2,22 @@ package repmesh.core.gossip;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.gossip.UnreadItems.Unread;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
 import repmesh.core.log.SignedHead;
 import repmesh.core.membership.Membership;
+import repmesh.core.time.MeshClock;
 import repmesh.core.wire.MessageType;
 
 /** A witness's half of the relay: passes on to its cell what came straight from an author. */
@@ -21,7 +27,11 @@ final class Relayer {
   /** Fewer pages would else take as many packets. */
   private static final int BUNDLES_PER_CONGESTED_GAP = 8;
 
+  private static final int PAGES_PER_STEP = 64;
+  private static final int HEARTBEATS_PER_STEP = 384;
+
   private final Peers peers;
+  private final MeshClock clock;
   private final Membership membership;
   private final Routes routes;
   private final Holdings holdings;
@@ -29,15 +39,18 @@ final class Relayer {
   private final CompactItems compactItems;
   private final Gossip.Listener listener;
   private final RelayLinks links;
+  private final Int2ObjectMap<UnreadItems> putOff = new Int2ObjectLinkedOpenHashMap<>();
   private final Int2LongMap relayedPage = new Int2LongOpenHashMap();
   private final Int2LongMap relayedMillis = new Int2LongOpenHashMap();
   private final List<Item> bundle = new ArrayList<>();
   private final List<CompactItem> compactBundle = new ArrayList<>();
+  private int newHeartbeats;
   private int bundleBytes;
   private long dueMillis;
 
   Relayer(
       Peers peers,
+      MeshClock clock,
       Membership membership,
       Routes routes,
       Holdings holdings,
@@ -46,6 +59,7 @@ final class Relayer {
       Gossip.Listener listener) {
     this.listener = listener;
     this.peers = peers;
+    this.clock = clock;
     this.membership = membership;
     this.routes = routes;
     this.holdings = holdings;
@@ -55,33 +69,123 @@ final class Relayer {
     peers.on(MessageType.RELAY, GossipMessage.Relay::read, this::onRelay);
   }
 
-  RelayLinks links() {
-    return links;
+  /** Once in each tick. See {@link RelayLinks}. */
+  boolean newsWaits() {
+    return links.review(peer -> peers.hasUnread(peer) || putOff.containsKey(peer));
   }
 
   private void onRelay(int peer, GossipMessage.Relay relay) {
-    for (Item item : relay.items()) {
-      if (!skips(peer, item.reporter(), item.signed().stampMillis(), item.wireBytes())) {
-        hear(peer, item, ItemIntake.Source.RELAYED, item.wireBytes());
-      }
-    }
-    relay.compact().forEach(compact -> hear(peer, compact));
+    relay.items().forEach(item -> hearOrPutOff(peer, new Unread(item)));
+    relay.compact().forEach(compact -> hearOrPutOff(peer, new Unread(compact)));
     compactItems.askForWanted(peer);
   }
 
-  private void hear(int peer, CompactItem compact) {
-    int bytes = compact.wireBytes();
-    if (skips(peer, compact.reporter(), compact.stampMillis(), bytes)) {
+  /** What comes from its author is owed to the cell. */
+  private void hearOrPutOff(int peer, Unread unread) {
+    UnreadItems queue = putOff.get(peer);
+    if (unread.author == peer || (queue == null && !isLateOn(peer))) {
+      hear(peer, unread);
       return;
     }
-    if (isCopy(compact)) {
-      noteRelayed(peer, compact.reporter(), compact.stampMillis(), compact.number(), bytes);
-      return;
+    queue = putOff.computeIfAbsent(peer, _ -> new UnreadItems());
+    queue.add(unread, clock.uptimeMillis());
+    int due = holdings.logs().putsVotesFirst() ? 0 : 2;
+    while (queue.isFull() || (due-- > 0 && !queue.isEmpty())) {
+      hear(peer, queue.takeOldest());
     }
-    Item item = compactItems.openOrWant(compact);
-    if (item != null && hear(peer, item, ItemIntake.Source.OPENED, bytes)) {
-      peers.refund(peer, bytes);
+  }
+
+  private boolean isLateOn(int peer) {
+    return peers.backlogMillis() > 2 * Timing.TICK_MILLIS
+        && holdings.logs().putsVotesFirst()
+        && peers.hasUnread(peer)
+        && routes.isSeatOfOwnCell(peer);
+  }
+
+  /** For how long some item has been put off. */
+  long putOffMillis() {
+    long uptimeMillis = clock.uptimeMillis();
+    return putOff.values().stream().mapToLong(it -> it.waitedMillis(uptimeMillis)).max().orElse(0);
+  }
+
+  /** Whether the last step was mostly new heartbeats, which liars cannot make up. */
+  boolean isBusyWithVotes() {
+    return 2 * newHeartbeats > HEARTBEATS_PER_STEP;
+  }
+
+  /**
+   * Does a few milliseconds of what was put off, and tells whether to call again at once. For each
+   * relay, its link's frames come first, then the newest heartbeats, and then the pages.
+   */
+  boolean hearPutOff(int leastPages) {
+    boolean hasMore = false;
+    int relays = putOff.size();
+    newHeartbeats = 0;
+    for (Int2ObjectMap.Entry<UnreadItems> each : putOff.int2ObjectEntrySet()) {
+      int peer = each.getIntKey();
+      UnreadItems queue = each.getValue();
+      boolean isDrained = !peers.hasUnread(peer);
+      try {
+        if (isDrained || queue.newestWaitedMillis(clock.uptimeMillis()) > Timing.SPREAD_MILLIS) {
+          hearNewest(peer, queue, Math.ceilDiv(HEARTBEATS_PER_STEP, relays));
+        }
+        int pages =
+            isDrained && !queue.hasNewest() ? Math.ceilDiv(PAGES_PER_STEP, relays) : leastPages;
+        while (pages > 0 && !queue.isEmpty()) {
+          pages -= hear(peer, queue.takeOldest()) ? 1 : 0;
+        }
+      } catch (MalformedException _) {
+        peers.penalize(peer);
+        each.setValue(new UnreadItems());
+      }
+      compactItems.askForWanted(peer);
+      hasMore |= isDrained && !each.getValue().isEmpty();
     }
+    putOff.values().removeIf(UnreadItems::isEmpty);
+    return hasMore;
+  }
+
+  private void hearNewest(int peer, UnreadItems queue, int most) {
+    long waitedMillis = queue.waitedMillis(clock.uptimeMillis());
+    for (int left = most; left > 0 && queue.hasNewest(); left--) {
+      Unread next = queue.takeNewest();
+      Item item = next.stampMillis > holdings.logs().newestMillis(next.author) ? open(next) : null;
+      if (item != null && intake.takeAhead(peer, item, next.source, waitedMillis)) {
+        next.source = ItemIntake.Source.OPENED;
+        links.broughtNews(peer, next.bytes);
+        newHeartbeats++;
+      }
+    }
+  }
+
+  /** Tells whether that took any work. */
+  private boolean hear(int peer, Unread unread) {
+    if (unread.author != peer && holdings.logs().skips(unread.author, unread.stampMillis)) {
+      links.broughtNews(peer, unread.bytes);
+      noteRelayed(peer, unread.author, unread.stampMillis, 0, 0);
+      return false;
+    }
+    CompactItem compact = unread.compact;
+    if (compact != null && isCopy(compact)) {
+      noteRelayed(peer, unread.author, unread.stampMillis, compact.number(), unread.bytes);
+      return false;
+    }
+    Item item = open(unread);
+    if (item != null
+        && hear(peer, item, unread.source, unread.bytes)
+        && unread.source == ItemIntake.Source.OPENED) {
+      peers.refund(peer, unread.bytes);
+    }
+    return true;
+  }
+
+  private @Nullable Item open(Unread unread) {
+    if (unread.compact != null) {
+      unread.item = compactItems.openOrWant(unread.compact);
+      unread.source = ItemIntake.Source.OPENED;
+      unread.compact = unread.item == null ? unread.compact : null;
+    }
+    return unread.item;
   }
 
   /** A node that is behind has pulled much of what is relayed, and must not check it twice. */
@@ -93,15 +197,6 @@ final class Relayer {
     SignedHead held = holdings.signedAt(item.reporter(), item.number());
     return item.number() == 0
         || (held != null && Arrays.equals(held.signature(), item.signature()));
-  }
-
-  /** What comes from its author is owed to the cell. */
-  private boolean skips(int peer, int author, long stampMillis, int bytes) {
-    boolean skips = author != peer && holdings.logs().skips(author, stampMillis);
-    if (skips) {
-      links.broughtNews(peer, bytes);
-    }
-    return skips;
   }
 
   /** Hears an item of this node's own, and sends it on its first hop. */
@@ -160,9 +255,12 @@ final class Relayer {
   long poll(long uptimeMillis) {
     if (bundleBytes > 0 && uptimeMillis >= dueMillis) {
       flush();
-      long usualMillis = Timing.bundleMillis(membership.directory().roster().seatCount());
+      long usualMillis =
+          Timing.bundleMillis(
+              membership.directory().roster().seatCount(), holdings.logs().pace().setMillis());
       long congestedMillis = holdings.logs().congestion().gapMillis() / BUNDLES_PER_CONGESTED_GAP;
-      dueMillis = uptimeMillis + Math.clamp(congestedMillis, usualMillis, Timing.TICK_MILLIS);
+      dueMillis =
+          uptimeMillis + Math.max(Math.min(congestedMillis, Timing.TICK_MILLIS), usualMillis);
     }
     return bundleBytes == 0 ? Long.MAX_VALUE : dueMillis;
   }

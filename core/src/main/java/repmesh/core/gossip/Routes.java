@@ -120,8 +120,7 @@ final class Routes {
     }
     var hops = new IntArrayList();
     for (int index = 0; index < byCell().size(); index++) {
-      int standIn = standIns.getOrDefault(index, -1);
-      int hop = standIn >= 0 && peers.isUp(standIn) ? standIn : witnessIn(index);
+      int hop = hasStandIn(index) ? standIns.get(index) : witnessIn(index);
       if (hop != peers.self()) {
         hops.add(hop);
       }
@@ -130,6 +129,12 @@ final class Routes {
       hops.addAll(cell());
     }
     return hops;
+  }
+
+  /** The witness is not dialled then: its link would only be closed as idle, again and again. */
+  private boolean hasStandIn(int cell) {
+    int standIn = standIns.getOrDefault(cell, -1);
+    return standIn >= 0 && peers.isUp(standIn);
   }
 
   void setStandIn(int cell, int seat) {
@@ -156,6 +161,7 @@ final class Routes {
       hasNewLinks = false;
       forget();
       dialled = witnesses();
+      dialled.removeIf((int seat) -> hasStandIn(cellOf(seat)));
       dial();
     }
   }
@@ -164,10 +170,10 @@ final class Routes {
   private void dial() {
     Cells cells = directory.get().cells();
     var wanted = new IntArrayList(cells.members(ownCell()));
-    wanted.addAll(witnesses());
+    wanted.addAll(dialled);
     for (int index = 0; index < cells.count(); index++) {
       int first = cells.witness(index, peers.self());
-      if (unreachable.contains(first)) {
+      if (unreachable.contains(first) && !hasStandIn(index)) {
         wanted.add(first);
         IntList members = cells.members(index);
         if (!peers.isUp(witnessIn(cells, index))) {
@@ -192,7 +198,11 @@ final class Routes {
   }
 
   private int ownCell() {
-    return directory.get().cells().cellOf(directory.get().get(peers.self()));
+    return cellOf(peers.self());
+  }
+
+  private int cellOf(int node) {
+    return directory.get().cells().cellOf(directory.get().get(node));
   }
 
   private void forget() {

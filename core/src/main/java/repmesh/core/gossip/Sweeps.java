@@ -21,6 +21,7 @@ import repmesh.core.wire.MessageType;
  */
 final class Sweeps {
   private static final long PERIOD_MILLIS = 2 * Timing.TICK_MILLIS;
+  private static final int SWEEPS_PER_SET_GAP = 3;
 
   /** Shared by the partners that this node did not draw, of whom there may be any number. */
   private static final int MAX_WANTED = 1 << 17;
@@ -116,9 +117,14 @@ final class Sweeps {
   private boolean isDue() {
     Backlog backlog = holdings.logs().backlog();
     waitedMillis += backlog.ticksPerRound() * Timing.TICK_MILLIS;
+    long usualMillis =
+        Math.clamp(
+            holdings.logs().pace().setMillis() / SWEEPS_PER_SET_GAP,
+            PERIOD_MILLIS,
+            2 * PERIOD_MILLIS);
     boolean isDue =
         waitedMillis
-            >= (backlog.isBehind() ? periodWhileBehind(backlog.ownLagMillis()) : PERIOD_MILLIS);
+            >= (backlog.isBehind() ? periodWhileBehind(backlog.ownLagMillis()) : usualMillis);
     waitedMillis = isDue ? 0 : waitedMillis;
     return isDue;
   }

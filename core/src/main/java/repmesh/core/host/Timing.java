@@ -32,11 +32,23 @@ public final class Timing {
   /** It leaves as much of an author's patience for the relay, the disk and the way back. */
   private static final long MOST_SYNC_GAP_MILLIS = 200;
 
+  private static final int BUNDLES_PER_SET_GAP = 6;
+
+  private static final int SEATS_PER_MILLI_OF_REST = 6;
+
   private Timing() {}
 
   /** The least gap between the bundles that a witness relays to its cell. */
   public static long bundleMillis(int seats) {
     return Math.min(TICK_MILLIS, Math.round(2 * Math.sqrt(seats)));
+  }
+
+  /**
+   * The same where the operator has set a gap between pages. At the most it is over the gap between
+   * syncs, so that bundles go only with the rounds of receipts.
+   */
+  public static long bundleMillis(int seats, long setGapMillis) {
+    return Math.clamp(setGapMillis / BUNDLES_PER_SET_GAP, bundleMillis(seats), 2 * TICK_MILLIS);
   }
 
   /**
@@ -59,13 +71,21 @@ public final class Timing {
     return Math.clamp(seats * 1_000L / MESH_PAGES_PER_SECOND, LEAST_PAGE_MILLIS, MOST_PAGE_MILLIS);
   }
 
+  /**
+   * The least gap between two runs of a chore that goes through every log. Up to 1,000 seats each
+   * tick may have one, and among 3,000 every fourth.
+   */
+  public static long choreMillis(int seats) {
+    return Math.max(0, seats / SEATS_PER_MILLI_OF_REST - TICK_MILLIS / 2);
+  }
+
   /** The least gap between a seat's rounds of receipts, each of which takes two syncs. */
   public static long syncGapMillis(int seats) {
     return Math.min(MOST_SYNC_GAP_MILLIS, pageMillis(seats) / 2);
   }
 
   /** The least gap between the messages in which a relay passes tagged frames on to a node. */
-  public static long forwardMillis(int seats) {
-    return bundleMillis(seats) / 2;
+  public static long forwardMillis(int seats, long setGapMillis) {
+    return bundleMillis(seats, setGapMillis) / 2;
   }
 }

@@ -24,8 +24,8 @@ import repmesh.core.table.Salt;
  * Finds the pages on this disk that may name a prefix. Each log is cut into segments, and one whose
  * pages are all here gets a hash table on the shelf: a header, and buckets of fingerprints with
  * their pages. Any of it may be missing, and then the pages themselves are read. The table is
- * gathered as the pages come. Only a segment that began before a start, or is changed once whole,
- * is read back.
+ * gathered as the pages come, and serves meanwhile. Only a segment that began before a start, or is
+ * changed once whole, is read back.
  */
 public final class PageIndex {
   /** A log's index is on the shelf under this number plus the log's. */
@@ -52,6 +52,10 @@ public final class PageIndex {
   private static final int MOST_GATHERED = 16 << 20;
 
   private static final int BUILD_BYTES_PER_TICK = 256 << 10;
+
+  /** So many of a draft are passed over in the time that a byte of a page takes to read. */
+  private static final int ITEMS_PER_BYTE = 8;
+
   private static final int MOST_DUE = 1 << 10;
   private static final byte[] VOID = {0};
 
@@ -66,6 +70,10 @@ public final class PageIndex {
 
     long lastPage() {
       return firstPage() + SEGMENT_PAGES - 1;
+    }
+
+    int draftPlace() {
+      return 2 * log + (int) (number % 2);
     }
 
     /** The header is in slot 0. */
@@ -84,16 +92,34 @@ public final class PageIndex {
       this.segment = segment;
     }
 
+    /** The offsets of the pages that it lacks, or that may name one of the prefixes. */
+    BitSet candidates(Collection<Prefix> prefixes) {
+      var sought = new IntOpenHashSet();
+      prefixes.forEach(prefix -> sought.add(itemOf(prefix) / SEGMENT_PAGES));
+      var found = (BitSet) offsets.clone();
+      found.flip(0, SEGMENT_PAGES);
+      // The page before tells whether one that is lacking is within the time.
+      found.or(found.get(1, SEGMENT_PAGES));
+      for (int i = 0; i < items.size(); i++) {
+        if (sought.contains(items.getInt(i) / SEGMENT_PAGES)) {
+          found.set(items.getInt(i) % SEGMENT_PAGES);
+        }
+      }
+      return found;
+    }
+
+    private int itemOf(Prefix prefix) {
+      long hash = hash(prefix, salt);
+      return bucket(hash, BUCKET_COUNTS[0]) << ITEM_BITS | fingerprint(hash) * SEGMENT_PAGES;
+    }
+
     /** Writes the table once it has every page, and tells whether it has. */
     boolean add(Page page) {
       int offset = (int) (page.number() - segment.firstPage());
       offsets.set(offset);
       PackedEntries entries = PackedEntries.of(page.validEntries());
       for (int i = 0; i < entries.size(); i++) {
-        long hash = hash(entries.prefix(i), salt);
-        items.add(
-            bucket(hash, BUCKET_COUNTS[0]) << ITEM_BITS
-                | (fingerprint(hash) * SEGMENT_PAGES + offset));
+        items.add(itemOf(entries.prefix(i)) + offset);
       }
       boolean isWhole = offsets.cardinality() == SEGMENT_PAGES;
       if (isWhole) {
@@ -173,6 +199,11 @@ public final class PageIndex {
   /** Of the segment with that page, the offsets of the pages that may name one of the prefixes. */
   BitSet candidates(int log, long page, Collection<Prefix> prefixes, IntConsumer readBytes) {
     Segment segment = Segment.of(log, page);
+    Draft draft = arriving.get(segment.draftPlace());
+    if (draft != null && draft.segment.equals(segment)) {
+      readBytes.accept(draft.items.size() / ITEMS_PER_BYTE + prefixes.size() * Integer.BYTES);
+      return draft.candidates(prefixes);
+    }
     var offsets = new BitSet();
     ByteReader header = header(segment);
     readBytes.accept(PrefixScan.RECORD_BYTES);
@@ -210,7 +241,7 @@ public final class PageIndex {
   }
 
   private boolean gather(Page page, Segment segment) {
-    int place = 2 * segment.log + (int) (segment.number % 2);
+    int place = segment.draftPlace();
     Draft draft = arriving.get(place);
     if (draft == null || !draft.segment.equals(segment)) {
       if (!isAlone(page, segment)) {

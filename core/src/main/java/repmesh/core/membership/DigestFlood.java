@@ -21,8 +21,14 @@ import repmesh.core.wire.Message;
 public final class DigestFlood<D extends Message> {
   private static final int ASKS_PER_TICK = 4;
 
+  /** An answer can list every seat, and several are on their way before the first has come. */
+  private static final int ASKED_SEATS_PER_TICK = 1_000;
+
   /** A digest to one peer, in case a frame was lost. */
   private static final long REMINDER_MILLIS = 1_000;
+
+  /** A flood takes a packet on every link, so in a large mesh changes that follow share one. */
+  private static final int SEATS_PER_FLOOD_MILLI = 2;
 
   private final Peers peers;
   private final RandomGenerator random;
@@ -32,6 +38,7 @@ public final class DigestFlood<D extends Message> {
   private final Map<Integer, D> offers = new TreeMap<>();
   private @Nullable D digest;
   private @Nullable D announced;
+  private long nextFloodMillis = Long.MIN_VALUE;
 
   /** Before the first tick, offers wait. */
   private int asksLeft;
@@ -48,7 +55,7 @@ public final class DigestFlood<D extends Message> {
     this.ask = ask;
   }
 
-  /** It goes out with the next tick. Until the first call this node offers nothing. */
+  /** It goes out with the next flood. Until the first call this node offers nothing. */
   public void announce(D own) {
     digest = own;
   }
@@ -65,13 +72,14 @@ public final class DigestFlood<D extends Message> {
   }
 
   public void tick(Directory directory, long uptimeMillis) {
-    asksLeft = ASKS_PER_TICK;
+    asksLeft = Math.clamp(ASKED_SEATS_PER_TICK / directory.roster().seatCount(), 1, ASKS_PER_TICK);
     askForOffers();
     if (digest == null) {
       return;
     }
-    if (!digest.equals(announced)) {
+    if (!digest.equals(announced) && uptimeMillis >= nextFloodMillis) {
       announced = digest;
+      nextFloodMillis = uptimeMillis + directory.roster().seatCount() / SEATS_PER_FLOOD_MILLI;
       peers.send(linked(directory), digest);
     } else if (reminder.isDue(uptimeMillis)) {
       IntList linked = linked(directory);

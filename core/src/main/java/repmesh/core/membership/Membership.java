@@ -425,7 +425,7 @@ public final class Membership {
       advance(nowMillis);
     }
     noteTerm();
-    exchange.tick(clock.uptimeMillis());
+    exchange.tick(clock.uptimeMillis(), hasAsked());
     confirmInvitations();
     save();
   }

@@ -6,7 +6,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import repmesh.core.bytes.Hash;
+import repmesh.core.host.Every;
 import repmesh.core.host.Peers;
+import repmesh.core.host.Timing;
 import repmesh.core.membership.MembershipMessage.Ask;
 import repmesh.core.membership.MembershipMessage.Digest;
 import repmesh.core.membership.MembershipMessage.Update;
@@ -25,6 +27,7 @@ final class MembershipExchange {
   private final Seals seals;
   private final RandomGenerator random;
   private final DigestFlood<Digest> flood;
+  private final Every laterAsks = new Every(Timing.SPREAD_MILLIS);
 
   /** The records that each seat last said it has. */
   private final Map<Integer, Hash> recordsOf = new TreeMap<>();
@@ -61,9 +64,10 @@ final class MembershipExchange {
     flood.sendAtItsCost(peer, held);
   }
 
-  void tick(long uptimeMillis) {
+  /** Each question takes a handshake, and a large mesh is long without its first proof. */
+  void tick(long uptimeMillis, boolean hasAsked) {
     flood.tick(saved.directory(), uptimeMillis);
-    if (terms.proof() == null) {
+    if (terms.proof() == null && (!hasAsked || laterAsks.isDue(uptimeMillis))) {
       // Of its own choosing, and not only those who have dialled it.
       List<Reporter> listed = saved.roster().roster().listed();
       peers.send(listed.get(random.nextInt(listed.size())).number(), held);

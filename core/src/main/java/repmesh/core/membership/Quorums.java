@@ -1,12 +1,15 @@
 package repmesh.core.membership;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 import repmesh.core.roster.Roster;
 
 /** How many seats it takes, of the N that count, when f of them may lie. */
 public final class Quorums {
+  private static final int MOST_ROUNDS = 12;
+
   private Quorums() {}
 
   public static int majority(Roster roster) {
@@ -32,7 +35,32 @@ public final class Quorums {
     IntList seats = roster.seatNumbers();
     long[] figures = new long[seats.size()];
     Arrays.setAll(figures, i -> figureOfSeat.applyAsLong(seats.getInt(i)));
-    Arrays.sort(figures);
-    return figures[figures.length - count];
+    return select(figures, figures.length - count);
+  }
+
+  /**
+   * What a sort would put in that place, by Hoare's quickselect. Liars cannot make it quadratic.
+   */
+  static long select(long[] figures, int place) {
+    int low = 0;
+    int high = figures.length - 1;
+    for (int round = 0; round < MOST_ROUNDS && low < high; round++) {
+      long pivot = figures[place];
+      int left = low;
+      int right = high;
+      while (left <= right) {
+        if (figures[left] < pivot) {
+          left++;
+        } else if (figures[right] > pivot) {
+          right--;
+        } else {
+          LongArrays.swap(figures, left++, right--);
+        }
+      }
+      low = right < place ? left : low;
+      high = place < left ? right : high;
+    }
+    Arrays.sort(figures, low, Math.max(low, high + 1));
+    return figures[place];
   }
 }

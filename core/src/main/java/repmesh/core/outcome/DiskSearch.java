@@ -30,9 +30,10 @@ import repmesh.core.time.MeshClock;
  * pass serves all the outcomes that came since the pass before began.
  */
 final class DiskSearch {
-  private static final int BYTES_PER_TICK = 1 << 20;
+  /** A tenth of a core, if the pages are small. All nodes search at the same time. */
+  private static final int BYTES_PER_TICK = 256 << 10;
 
-  /** Each pass reads the end of every log again, which has no index yet. So it rests afterwards. */
+  /** Each pass goes through every log again. So it rests afterwards. */
   private static final int BYTES_PER_RESTED_MILLI = 128;
 
   private static final long LONGEST_REST_MILLIS = 2 * Timing.PROMISE_MILLIS;

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,15 +48,17 @@ import repmesh.core.wire.MessageType;
  * fresh, and only once a second while it is behind or the mesh is congested.
  */
 public final class LateOutcomes {
-  private static final int ASKS_PER_TICK = 16;
-  private static final int NEW_LINKS_PER_TICK = 4;
-  private static final int PAGES_PER_TICK = 256;
+  private static final int ASKS_PER_ROUND = 16;
+  private static final int NEW_LINKS_PER_ROUND = 4;
+  private static final int PAGES_PER_ROUND = 256;
 
   /** All nodes read at the same time, and each page that one pulls costs another as much. */
-  private static final int CONGESTED_ASKS_PER_TICK = 4;
+  private static final int CONGESTED_ASKS_PER_ROUND = 4;
 
-  private static final int CONGESTED_PAGES_PER_TICK = 16;
-  private static final int SEATS_COUNTED_PER_MILLI = 3;
+  private static final int CONGESTED_PAGES_PER_ROUND = 16;
+
+  /** Every node asks every seat, so a round of asking is a tick, or in a large mesh longer. */
+  private static final int SEATS_PER_MILLI_OF_ROUND = 3;
 
   /**
    * An outcome as it was given, and what its parts that stand have judged.
@@ -99,7 +102,7 @@ public final class LateOutcomes {
   private long searchedMillis = NEVER;
   private long countedMillis;
 
-  /** Pages that have come, and are not yet paid off by ticks. */
+  /** Pages that have come, and are not yet paid off by rounds. */
   private int owedPages;
 
   public LateOutcomes(
@@ -163,7 +166,11 @@ public final class LateOutcomes {
     if ((isBehind || isCongested) && !whileBehind.isDue(nowMillis)) {
       return;
     }
-    wasRepaired = wasRepaired || (hasOutcomes && logs.repairStatus().repaired());
+    boolean isRound =
+        hasOutcomes
+            && nowMillis - countedMillis
+                >= membership.inForce().seatCount() / SEATS_PER_MILLI_OF_ROUND;
+    wasRepaired = wasRepaired || (isRound && logs.repairStatus().repaired());
     search.tick(wasRepaired);
     if (!hasOutcomes) {
       searchedMillis = nowMillis;
@@ -171,10 +178,10 @@ public final class LateOutcomes {
       scores.foundUntil(nowMillis, true);
       return;
     }
-    ask(isCongested);
     proofs.tick();
-    if (nowMillis - countedMillis >= membership.inForce().seatCount() / SEATS_COUNTED_PER_MILLI) {
+    if (isRound) {
       countedMillis = nowMillis;
+      ask(isCongested);
       searchedMillis =
           Quorums.reachedBy(
               Quorums.wide(membership.inForce()),
@@ -189,6 +196,16 @@ public final class LateOutcomes {
   /** Late debts are counted anew from the pages since this time. Only after a fresh tick. */
   public long judgedFromMillis() {
     return search.oldestMillis();
+  }
+
+  /** Liars could keep the pages that suit them. One that is in force has held its pages back. */
+  public void requireVerdictsFor(List<LateOutcome> outcomes) {
+    var unheld = new TreeSet<>(outcomes);
+    if (!unheld.isEmpty()) {
+      policy.view().outcomes().forEach(entry -> unheld.remove(entry.change().outcome()));
+      logs.requireKeptSince(
+          unheld.stream().mapToLong(LateOutcome::fromMillis).min().orElse(Long.MAX_VALUE));
+    }
   }
 
   /** Of a quorum's outcomes, only those that have judged a verdict. */
@@ -231,7 +248,8 @@ public final class LateOutcomes {
    * found wrong is dialled before the others, since it holds its right verdicts too.
    */
   private void ask(boolean isCongested) {
-    owedPages = Math.max(0, owedPages - (isCongested ? CONGESTED_PAGES_PER_TICK : PAGES_PER_TICK));
+    owedPages =
+        Math.max(0, owedPages - (isCongested ? CONGESTED_PAGES_PER_ROUND : PAGES_PER_ROUND));
     if (owedPages > 0 || proofs.isFull()) {
       return;
     }
@@ -244,8 +262,8 @@ public final class LateOutcomes {
                 .toList());
     Collections.shuffle(due, random);
     due.sort(Comparator.comparingLong(ListReader::turnMillis));
-    int asks = isCongested ? CONGESTED_ASKS_PER_TICK : ASKS_PER_TICK;
-    int dials = isCongested ? 1 : NEW_LINKS_PER_TICK;
+    int asks = isCongested ? CONGESTED_ASKS_PER_ROUND : ASKS_PER_ROUND;
+    int dials = isCongested ? 1 : NEW_LINKS_PER_ROUND;
     for (ListReader reader : due) {
       // Its relay may have dropped the last question.
       if (reader.wasAskedInVain()) {

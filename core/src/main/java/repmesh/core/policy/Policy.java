@@ -48,6 +48,9 @@ public final class Policy {
   /** Whoever has used up a day's allows needs the pause most. */
   private static final int SPARE_FOR_PAUSES = 4;
 
+  /** Time for a command to sign and post. An older date would pause blocks that are in force. */
+  private static final long PAUSE_AGE_MILLIS = 3 * Timing.PROMISE_MILLIS;
+
   /** So many seats have synced a request. With {@code needed}, liars cannot hide it. */
   public record Copies(int seats, int needed) {
     public boolean isDurable() {
@@ -478,7 +481,10 @@ public final class Policy {
               set.rivalsOf(change).stream(),
               request.stream().map(SignedChange::change).filter(it -> !set.holds(it)));
       RefusedException.unless(
-          PolicySet.pausedAloneMillis(change, others) <= Interventions.ON_CALL_PAUSE_MILLIS,
+          set.holds(change) || change.timeMillis() >= clock.nowMillis() - PAUSE_AGE_MILLIS,
+          "one key's pause must be published within 30 s of its date; make a new one");
+      RefusedException.unless(
+          PolicySet.isInBudget(change, others.toList()),
           "one key alone pauses for 30 minutes a day (UTC) in all; pause for less, or use another key, or several");
     }
   }

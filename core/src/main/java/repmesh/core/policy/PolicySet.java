@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
@@ -157,22 +158,30 @@ final class PolicySet {
             .noneMatch(it -> it.replaces(change) && it.placeMillis() <= millis);
   }
 
-  /** For how long those changes let the author pause alone on the day of this one. */
-  static long pausedAloneMillis(PolicyChange change, Stream<PolicyChange> changes) {
-    return changes
-        .filter(it -> it.onCall() && it.kind().equals(PolicyChange.PAUSE))
-        .filter(it -> new KeyDay(it).equals(new KeyDay(change)))
-        .mapToLong(it -> it.untilMillis() - it.timeMillis())
-        .sum();
+  /** Whether those changes, which include it, keep its author within each day that it touches. */
+  static boolean isInBudget(PolicyChange pause, List<PolicyChange> changes) {
+    return LongStream.of(pause.timeMillis(), pause.untilMillis() - 1)
+        .allMatch(millis ->
+            changes.stream()
+                    .filter(it -> it.onCall() && it.kind().equals(PolicyChange.PAUSE))
+                    .filter(it -> it.author().equals(pause.author()))
+                    .mapToLong(it -> millisWithin(it, millis - millis % PolicyChange.DAY_MILLIS))
+                    .sum()
+                <= Interventions.ON_CALL_PAUSE_MILLIS);
+  }
+
+  private static long millisWithin(PolicyChange change, long dayStartMillis) {
+    return Math.clamp(change.untilMillis() - dayStartMillis, 0, PolicyChange.DAY_MILLIS)
+        - Math.clamp(change.timeMillis() - dayStartMillis, 0, PolicyChange.DAY_MILLIS);
   }
 
   /** A thief can post at many nodes at once. The earliest pauses count, so more gain nothing. */
   private boolean isInBudget(PolicyChange change) {
     return !change.kind().equals(PolicyChange.PAUSE)
         || !change.onCall()
-        || pausedAloneMillis(
-                change, rivalsOf(change).stream().filter(it -> BY_DATE.compare(it, change) <= 0))
-            <= Interventions.ON_CALL_PAUSE_MILLIS;
+        || isInBudget(
+            change,
+            rivalsOf(change).stream().filter(it -> BY_DATE.compare(it, change) <= 0).toList());
   }
 
   /**

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
+import repmesh.core.gossip.PagePace;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Allowance;

@@ -68,8 +68,11 @@ final class FinalRequests {
             && nowMillis - waitingSinceMillis
                 >= (gossip.isBehind() ? Post.TIMEOUT_MILLIS : patienceMillis)
                     + gossip.congestedWaitMillis();
+    // Where no answer could come in a post's time, asking early would only keep the mesh late.
+    boolean mayAskEarly = gossip.congestedWaitMillis() < Post.TIMEOUT_MILLIS;
     boolean wasLate = tally.tookFinalHeads() && !gossip.isBehind();
-    if (nowMillis >= dueMillis && (isLate || wasLate || hearsTooFewToAcknowledge())) {
+    if (nowMillis >= dueMillis
+        && (isLate || (mayAskEarly && (wasLate || hearsTooFewToAcknowledge())))) {
       // The question stands meanwhile, so only one that may be lost is soon repeated.
       int gaps = repeats == 0 && !wasLate ? 1 : 2;
       dueMillis = nowMillis + gaps * Router.GAP_MILLIS + gossip.congestedWaitMillis();

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.gossip.Gossip;
+import repmesh.core.gossip.PagePace;
 import repmesh.core.host.Diagnostics;
 import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;

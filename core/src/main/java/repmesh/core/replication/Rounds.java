@@ -65,6 +65,7 @@ final class Rounds {
     int timeouts;
     long sentMillis;
     long dueMillis;
+    long storedUntilMillis;
     boolean hasNews;
     boolean awaitsRetry;
 
@@ -78,6 +79,7 @@ final class Rounds {
     }
 
     void forget(int seat) {
+      storedUntilMillis = 0;
       copies.remove(seat);
       marks.remove(seat);
     }
@@ -180,8 +182,15 @@ final class Rounds {
     if (round == null || !round.awaitsRetry || !round.page().equals(page)) {
       return false;
     }
-    dropGoneSeats(round);
-    return placement.isStored(round.marks, round.copies);
+    // A page has many retries, and a count goes through all seats.
+    if (clock.uptimeMillis() >= round.storedUntilMillis) {
+      dropGoneSeats(round);
+      if (!placement.isStored(round.marks, round.copies)) {
+        return false;
+      }
+      round.storedUntilMillis = clock.uptimeMillis() + Timing.HEARTBEAT_MILLIS;
+    }
+    return true;
   }
 
   /** Whether the page has had its turn, and can be sent again. */

@@ -1,7 +1,7 @@
 package repmesh.core.roster;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -15,15 +15,26 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Everyone a node knows of: a roster, and the guests of its seats. Immutable. */
 public final class Directory {
+  /** What follows from the roster alone, and is not worked out again for each guest. */
+  private record Seats(Cells cells, Holders holders, Map<Key, Reporter> byKey, Set<String> names) {
+    static Seats of(Roster roster) {
+      var cells = new Cells(roster);
+      var seats = new Seats(cells, new Holders(roster, cells), new TreeMap<>(), new TreeSet<>());
+      for (Reporter row : roster.rows()) {
+        seats.byKey.putIfAbsent(row.key(), row);
+        seats.names.add(plain(row.name()));
+      }
+      return seats;
+    }
+  }
+
   private final Roster roster;
-  private final Cells cells;
-  private final Holders holders;
+  private final Seats seats;
 
   /** Retired keys that a handover may still need. Never changed. */
   private final BitSet leaving;
@@ -31,48 +42,45 @@ public final class Directory {
   /** In the order in which they came. */
   private final Map<Integer, Invitation> invitations;
 
-  private final Int2ObjectMap<Reporter> byNumber = new Int2ObjectLinkedOpenHashMap<>();
-
-  /** The first of those. Every page looks its author up several times. */
+  /** Every page looks its author up several times. */
   private final Reporter[] rows;
 
-  private final Map<Key, Reporter> byKey = new TreeMap<>();
+  private final Int2ObjectMap<Reporter> guests = new Int2ObjectOpenHashMap<>();
+  private final List<Reporter> reporters;
+  private final Map<Key, Reporter> guestsByKey = new TreeMap<>();
 
   /** Only the keys that have several numbers. */
   private final Map<Key, List<Reporter>> sharingAKey = new TreeMap<>();
 
   public Directory(Roster roster) {
-    this(roster, new Cells(roster), Map.of(), new BitSet());
+    this(roster, Seats.of(roster), Map.of(), new BitSet());
   }
 
   private Directory(
-      Roster roster, Cells cells, Map<Integer, Invitation> invitations, BitSet leaving) {
+      Roster roster, Seats seats, Map<Integer, Invitation> invitations, BitSet leaving) {
     this.leaving = leaving;
     this.roster = roster;
-    this.cells = cells;
-    this.holders = new Holders(roster, cells);
+    this.seats = seats;
     this.invitations = invitations;
     this.rows = roster.rows().toArray(Reporter[]::new);
-    roster.rows().forEach(this::list);
-    Set<String> seatNames =
-        roster.rows().stream()
-            .map(row -> plain(row.name()))
-            .collect(Collectors.toCollection(TreeSet::new));
-    var guests = new ArrayList<Reporter>();
     for (Invitation invitation : invitations.values()) {
-      guests.add(guest(invitation, seatNames));
-      Reporter first = byKey.putIfAbsent(invitation.key(), guests.getLast());
-      if (first != null) {
-        sharingAKey
-            .computeIfAbsent(first.key(), _ -> new ArrayList<>(List.of(first)))
-            .add(guests.getLast());
+      Reporter first = find(invitation.key());
+      Reporter guest = guest(invitation, first != null);
+      guests.put(guest.number(), guest);
+      if (first == null) {
+        guestsByKey.put(guest.key(), guest);
+      } else {
+        sharingAKey.computeIfAbsent(first.key(), _ -> new ArrayList<>(List.of(first))).add(guest);
       }
     }
-    guests.stream().sorted(Comparator.comparingInt(Reporter::number)).forEach(this::list);
+    reporters = new ArrayList<>(roster.rows());
+    guests.values().stream()
+        .sorted(Comparator.comparingInt(Reporter::number))
+        .forEach(reporters::add);
   }
 
   public Directory with(Roster next) {
-    return new Directory(next, new Cells(next), invitations, leaving);
+    return new Directory(next, Seats.of(next), invitations, leaving);
   }
 
   /** The seats in force, and those of terms that are sealed for, stay until the handover ends. */
@@ -85,7 +93,7 @@ public final class Directory {
           .filter(seat -> rows[seat.number()].key().equals(seat.key()))
           .forEach(seat -> keys.set(seat.number()));
     }
-    return keys.equals(leaving) ? this : new Directory(roster, cells, invitations, keys);
+    return keys.equals(leaving) ? this : new Directory(roster, seats, invitations, keys);
   }
 
   /** Whether it may have links, and its heartbeats and pages spread. */
@@ -100,14 +108,14 @@ public final class Directory {
   public Directory with(List<Invitation> more) {
     var next = new LinkedHashMap<>(invitations);
     more.forEach(invitation -> next.putIfAbsent(invitation.number(), invitation));
-    return new Directory(roster, cells, next, leaving);
+    return new Directory(roster, seats, next, leaving);
   }
 
   /** Gives a place that is taken to another guest. */
   public Directory settling(Invitation invitation) {
     var next = new LinkedHashMap<>(invitations);
     next.replace(invitation.number(), invitation);
-    return new Directory(roster, cells, next, leaving);
+    return new Directory(roster, seats, next, leaving);
   }
 
   /** Signs an invitation for the sponsor's next free place, or repeats the one the key has. */
@@ -139,11 +147,11 @@ public final class Directory {
 
   /** Those who relay pages to each other. Each cell has one witness of each log. */
   public Cells cells() {
-    return cells;
+    return seats.cells;
   }
 
   public Holders holders() {
-    return holders;
+    return seats.holders;
   }
 
   /** In the order in which they came, which decides between two for one key. */
@@ -157,15 +165,16 @@ public final class Directory {
 
   /** Rows, retired ones too, and guests. */
   public Collection<Reporter> reporters() {
-    return Collections.unmodifiableCollection(byNumber.values());
+    return Collections.unmodifiableCollection(reporters);
   }
 
   public @Nullable Reporter find(int number) {
-    return number >= 0 && number < rows.length ? rows[number] : byNumber.get(number);
+    return number >= 0 && number < rows.length ? rows[number] : guests.get(number);
   }
 
   public @Nullable Reporter find(Key key) {
-    return byKey.get(key);
+    Reporter row = seats.byKey.get(key);
+    return row != null ? row : guestsByKey.get(key);
   }
 
   /**
@@ -210,11 +219,10 @@ public final class Directory {
   }
 
   /** A guest sits at its sponsor's site, is never dialled, and leaves with its sponsor's key. */
-  private Reporter guest(Invitation invitation, Set<String> seatNames) {
+  private Reporter guest(Invitation invitation, boolean hasAnotherNumber) {
     Reporter sponsor = roster.rows().get(invitation.sponsor());
-    boolean hasAnotherNumber = byKey.containsKey(invitation.key());
     // Or a liar could fork a guest's log, and have operators retire the seat of that name.
-    boolean posesAsSeat = seatNames.contains(plain(invitation.name()));
+    boolean posesAsSeat = seats.names.contains(plain(invitation.name()));
     return new Reporter(
         invitation.number(),
         invitation.number(),
@@ -228,10 +236,5 @@ public final class Directory {
 
   private static String plain(String name) {
     return name.strip().toLowerCase(Locale.ROOT);
-  }
-
-  private void list(Reporter reporter) {
-    byNumber.put(reporter.number(), reporter);
-    byKey.putIfAbsent(reporter.key(), reporter);
   }
 }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import repmesh.core.gossip.PagePace;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Peers;
 import repmesh.core.membership.Membership;
@@ -19,6 +20,7 @@ final class Forwarder {
   private final Peers peers;
   private final Membership membership;
   private final Clock clock;
+  private final PagePace pace;
 
   /** Apart, so that no stranger holds up the cell's receipts, and no read holds up a write. */
   private final ForwardBudget cellReceipts = new ForwardBudget(2);
@@ -27,7 +29,8 @@ final class Forwarder {
   private final ForwardBudget polls = new ForwardBudget(4);
   private final Int2ObjectMap<Gathering> waiting = new Int2ObjectLinkedOpenHashMap<>();
 
-  Forwarder(Peers peers, Membership membership, Clock clock) {
+  Forwarder(Peers peers, Membership membership, Clock clock, PagePace pace) {
+    this.pace = pace;
     this.peers = peers;
     this.membership = membership;
     this.clock = clock;
@@ -104,7 +107,7 @@ final class Forwarder {
   }
 
   private Gathering gatheringFor(int node) {
-    return waiting.computeIfAbsent(node, _ -> new Gathering());
+    return waiting.computeIfAbsent(node, _ -> new Gathering(pace.setMillis()));
   }
 
   private int seats() {

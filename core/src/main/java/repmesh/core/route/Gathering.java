@@ -11,10 +11,16 @@ import repmesh.core.host.Timing;
  */
 public final class Gathering {
   private final List<TaggedFrame> frames = new ArrayList<>();
+  private final long setGapMillis;
   private int awaitedReceipts;
   private long heldUntilMillis;
   private long quietUntilMillis;
   private long usedMillis;
+
+  /** The gap between pages that the operator has set, or 0. */
+  public Gathering(long setGapMillis) {
+    this.setGapMillis = setGapMillis;
+  }
 
   /** The node has sent a page, for which so many cellmates will give receipts. */
   public void await(int receipts, long uptimeMillis) {
@@ -29,7 +35,9 @@ public final class Gathering {
       awaitedReceipts = 0;
     } else if (frames.size() == 1) {
       heldUntilMillis =
-          uptimeMillis + Timing.syncGapMillis(seats) + Timing.forwardMillis(seats) / 2;
+          uptimeMillis
+              + Timing.syncGapMillis(seats)
+              + Timing.forwardMillis(seats, setGapMillis) / 2;
     }
   }
 
@@ -43,7 +51,7 @@ public final class Gathering {
     frames.clear();
     awaitedReceipts = heldUntilMillis == 0 ? awaitedReceipts : 0;
     heldUntilMillis = 0;
-    quietUntilMillis = uptimeMillis + Timing.forwardMillis(seats);
+    quietUntilMillis = uptimeMillis + Timing.forwardMillis(seats, setGapMillis);
     return messages;
   }
 

@@ -114,7 +114,7 @@ public final class Router {
     this.gossip = gossip;
     this.keys = keys;
     tagged = new TaggedLinks(peers, clock, keys);
-    forwarder = new Forwarder(peers, membership, machine.clock());
+    forwarder = new Forwarder(peers, membership, machine.clock(), gossip.pace());
     relays = new CellRelays(peers, membership, clock, gossip, machine.random(), diagnostics);
     peers.on(MessageType.FORWARD, Forward::read, this::onForward);
   }

@@ -178,7 +178,7 @@ public final class Ceilings {
   /** The section of that turn's maker, if it knew what this node knows. It may be empty. */
   public byte[] ceilingOf(long turn) {
     boolean isOverdue = isOverdue();
-    if (turn % 2 == 1 && !isOverdue) {
+    if (turn % 2 == 1 && !isOverdue && !gossip.isSilent(makerOf(turn - 1, membership.inForce()))) {
       return new byte[0];
     }
     var lastPages = new long[membership.directory().roster().rows().size()];

@@ -55,7 +55,8 @@ final class CoveredTime {
   }
 
   /** Returns the seats that name a ceiling which this node has never seen. */
-  IntList review(Roster roster, Function<Hash, @Nullable KnownCeiling> known, long nowMillis) {
+  IntList review(Roster roster, Function<Hash, @Nullable KnownCeiling> search, long nowMillis) {
+    Function<Hash, @Nullable KnownCeiling> known = remembering(search);
     var ahead = new IntArrayList();
     unmet
         .int2ObjectEntrySet()
@@ -63,9 +64,9 @@ final class CoveredTime {
           int seat = entry.getIntKey();
           Unmet times = entry.getValue();
           long beforeMillis = met[seat];
-          meet(seat, times.earlier, known, nowMillis);
+          boolean waitsForEarlier = meet(seat, times.earlier, known, nowMillis);
           boolean isWaiting = meet(seat, times.newest, known, nowMillis);
-          if (met[seat] > beforeMillis || !meet(seat, times.earlier, known, nowMillis)) {
+          if (met[seat] > beforeMillis || !waitsForEarlier) {
             times.earlier = times.newest;
           }
           if (isWaiting && !unknownCeilingOf(seat, known).equals(Hash.NONE)) {
@@ -76,6 +77,21 @@ final class CoveredTime {
     long wideMillis = Quorums.reachedBy(Quorums.wide(roster), roster, this::millisOf);
     millis = Math.max(millis, Math.min(wideMillis, nowMillis));
     return ahead;
+  }
+
+  /** Thousands of seats name the same few. Hashes that collide here are only searched for again. */
+  private static Function<Hash, @Nullable KnownCeiling> remembering(
+      Function<Hash, @Nullable KnownCeiling> search) {
+    @Nullable Hash[] hashes = new Hash[256];
+    @Nullable KnownCeiling[] found = new KnownCeiling[hashes.length];
+    return hash -> {
+      int place = Math.floorMod(hash.a(), hashes.length);
+      if (!hash.equals(hashes[place])) {
+        hashes[place] = hash;
+        found[place] = search.apply(hash);
+      }
+      return found[place];
+    };
   }
 
   /** The first that the seat names and this node has never seen, or {@link Hash#NONE}. */

@@ -49,9 +49,6 @@ public final class MeshClock {
 
   private long wallOffset;
 
-  /** What most clocks of the sample had reached at the last slew. */
-  private OptionalLong medianOffset = OptionalLong.empty();
-
   /** The least that the disk and the certificates allow. */
   private long provedOffset;
 
@@ -170,14 +167,6 @@ public final class MeshClock {
     return clock.wallMillis() - nowMillis();
   }
 
-  /** What this machine's clock and most others have reached, or NEVER if that is unknown. */
-  public long byClocksMillis() {
-    long uptimeMillis = watchTheClock();
-    return medianOffset.isEmpty()
-        ? Timing.NEVER
-        : uptimeMillis + Math.min(wallOffset, medianOffset.getAsLong());
-  }
-
   /** Takes the weights of the seats by their newest keys, whenever those change. */
   public void weigh(Weights next) {
     weights = next;
@@ -202,9 +191,8 @@ public final class MeshClock {
       poll.askAll();
     }
     poll.tick(
-        certainty == Certainty.KEPT && settledMillis == uptimeMillis
-            ? TimePoll.Pace.IDLE
-            : TimePoll.Pace.URGENT,
+        certainty != Certainty.KEPT || settledMillis != uptimeMillis,
+        membership.directory().cells(),
         seats -> relay.probe(seats, uptimeMillis - settledMillis > relaysMillis()));
     relay.tick(isDisputed || settledMillis != uptimeMillis);
   }
@@ -273,6 +261,10 @@ public final class MeshClock {
       settledMillis = uptimeMillis;
       keptTerm = membership.term();
       reviewDoubt(poll.ofAll(own).keepers(), true);
+      // Only the clocks of W seats end an outage.
+      if (outage.equals(Outage.NONE)) {
+        poll.stopAskingAll();
+      }
     }
   }
 
@@ -335,7 +327,6 @@ public final class MeshClock {
     if (slew.isDue(uptimeMillis) && sample.areMost()) {
       long median =
           sample.reachedBy(sample.count() / 2 + 1, reading -> reading.wallOffset(wallOffset));
-      medianOffset = OptionalLong.of(median);
       moveTo(offset + Long.signum(median - offset));
       warnOfClock();
     }

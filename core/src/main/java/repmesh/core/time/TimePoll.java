@@ -1,5 +1,8 @@
 package repmesh.core.time;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -12,6 +15,7 @@ import java.util.random.RandomGenerator;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Timing;
+import repmesh.core.roster.Cells;
 import repmesh.core.roster.Roster;
 import repmesh.core.wire.MessageType;
 
@@ -28,26 +32,19 @@ final class TimePoll {
   /** How often a seat is asked that does not answer before the next question is due. */
   private static final long REPEAT_MILLIS = Timing.SPREAD_MILLIS * 3 / 4;
 
-  /** Liars can keep frames waiting, so that puts a round off by only so many of its own lengths. */
-  private static final int MOST_ROUNDS_PUT_OFF = 3;
+  /** Between the rounds of a node in doubt. Any other asks one seat in so long, on average. */
+  private static final long URGENT_MILLIS = 250;
 
-  /** How often each seat is asked. */
-  enum Pace {
-    IDLE(2_000, 250),
-    URGENT(250, 2);
+  /** A round is spread over ticks, since an answer that waits behind a burst no longer counts. */
+  private static final int QUESTIONS_PER_TICK = SAMPLE_SEATS;
 
-    private final long leastMillis;
-    private final long millisPerSeat;
+  /** The bounds of the window, which is how many questions may await their answers. */
+  private static final int LEAST_WINDOW = 2 * QUESTIONS_PER_TICK;
 
-    Pace(long leastMillis, long millisPerSeat) {
-      this.leastMillis = leastMillis;
-      this.millisPerSeat = millisPerSeat;
-    }
+  private static final int MOST_WINDOW = 8 * QUESTIONS_PER_TICK;
 
-    long periodMillis(int seats) {
-      return Math.max(leastMillis, millisPerSeat * seats);
-    }
-  }
+  /** Each quicker answer widens the window, and each slower one narrows it. */
+  private static final long QUICK_MILLIS = Timing.SPREAD_MILLIS / 4;
 
   private final Peers peers;
   private final Clock clock;
@@ -56,16 +53,21 @@ final class TimePoll {
   private final BitSet seats = new BitSet();
   private final BitSet sample = new BitSet();
   private final BitSet unanswered = new BitSet();
+
+  /** The rest of this round. */
+  private final IntArrayFIFOQueue toAsk = new IntArrayFIFOQueue();
+
+  private final Int2LongMap awaitedSinceMillis = new Int2LongOpenHashMap();
+  private int window = LEAST_WINDOW;
   private Roster roster;
   private long repeatedMillis;
   private long sinceMillis;
   private long askedMillis = Long.MIN_VALUE / 2;
-  private long periodMillis;
-  private long askAllUntilMillis;
-  private long tickedMillis;
 
-  /** How long frames have waited since the last round. */
-  private long busyMillis;
+  /** The last round's period, or how long it took if that is more. */
+  private long periodMillis;
+
+  private long askAllUntilMillis;
 
   TimePoll(Peers peers, Clock clock, RandomGenerator random, Roster roster) {
     this.peers = peers;
@@ -85,56 +87,60 @@ final class TimePoll {
   }
 
   /** {@code probe} asks those seats, and gives the ones whose questions are on their way. */
-  void tick(Pace pace, UnaryOperator<IntList> probe) {
+  void tick(boolean isUrgent, Cells cells, UnaryOperator<IntList> probe) {
     long now = clock.uptimeMillis();
-    BitSet asked = asked();
-    long period = (now < askAllUntilMillis ? Pace.URGENT : pace).periodMillis(asked.cardinality());
-    busyMillis += peers.backlogMillis() > Timing.TICK_MILLIS ? now - tickedMillis : 0;
-    tickedMillis = now;
-    period += putOffMillis();
-    if (now - askedMillis >= period) {
-      busyMillis = 0;
-      long lifeMillis = Math.max(period, periodMillis) + Timing.SPREAD_MILLIS;
-      readings.values().removeIf(reading -> now - reading.answeredMillis() > lifeMillis);
-      askedMillis = now;
-      periodMillis = period;
-      if (now - repeatedMillis >= REPEAT_MILLIS) {
-        repeatedMillis = now;
-        unanswered.clear();
+    long period =
+        isUrgent || isAskingAll()
+            ? URGENT_MILLIS
+            : Math.max(Timing.SPREAD_MILLIS, URGENT_MILLIS * sample.cardinality());
+    if (toAsk.isEmpty() && now - askedMillis >= period) {
+      beginRound(period, cells);
+    }
+    awaitedSinceMillis.values().removeIf(since -> now - since > Timing.SPREAD_MILLIS);
+    var next = new IntArrayList();
+    while (!toAsk.isEmpty()
+        && next.size() < QUESTIONS_PER_TICK
+        && awaitedSinceMillis.size() < window) {
+      int seat = toAsk.dequeueInt();
+      if (seat != peers.self() && seats.get(seat) && !unanswered.get(seat)) {
+        next.add(seat);
+        awaitedSinceMillis.put(seat, now);
       }
-      probe
-          .apply(
-              IntArrayList.toList(
-                  asked.stream().filter(seat -> seat != peers.self() && !unanswered.get(seat))))
-          .forEach((int seat) -> unanswered.set(seat));
+      periodMillis = Math.max(periodMillis, now - askedMillis);
+    }
+    if (!next.isEmpty()) {
+      probe.apply(next).forEach((int seat) -> unanswered.set(seat));
     }
   }
 
-  /**
-   * While most seats ask all, a busy node's next round would keep answers waiting until they no
-   * longer count. A node that starts among keepers adds little to their load.
-   */
-  private long putOffMillis() {
-    if (busyMillis == 0 || !isAskingAll()) {
-      return 0;
+  /** Cell by cell, so that questions and answers share their packets. */
+  private void beginRound(long period, Cells cells) {
+    long now = clock.uptimeMillis();
+    long lifeMillis = Math.max(period, periodMillis) + Timing.SPREAD_MILLIS;
+    readings.values().removeIf(reading -> now - reading.answeredMillis() > lifeMillis);
+    askedMillis = now;
+    periodMillis = period;
+    if (now - repeatedMillis >= REPEAT_MILLIS) {
+      repeatedMillis = now;
+      unanswered.clear();
     }
-    long keepers =
-        readings.values().stream().filter(it -> it.echo().certainty().keepsTheTime()).count();
-    return 2 * keepers > readings.size()
-        ? 0
-        : Math.min(busyMillis, MOST_ROUNDS_PUT_OFF * askingAllMillis());
+    sample.stream().forEach(toAsk::enqueue);
+    for (int i = 0; isAskingAll() && i < cells.count(); i++) {
+      IntList cell = cells.members((peers.self() + i) % cells.count());
+      cell.intStream().filter(seat -> !sample.get(seat)).forEach(toAsk::enqueue);
+    }
   }
 
   void linkUp(int peer) {
     unanswered.clear(peer);
-    if (asked().get(peer)) {
+    if ((isAskingAll() ? seats : sample).get(peer)) {
       peers.send(peer, new Probe(clock.uptimeMillis()));
     }
   }
 
   /** What one question to each seat is worth in time. */
   long askingAllMillis() {
-    return Pace.URGENT.millisPerSeat * roster.seatCount();
+    return Math.ceilDiv(Timing.TICK_MILLIS, QUESTIONS_PER_TICK) * roster.seatCount();
   }
 
   /** A sample that gives false alarms is not kept. */
@@ -145,10 +151,16 @@ final class TimePoll {
     }
   }
 
+  void stopAskingAll() {
+    askAllUntilMillis = 0;
+    toAsk.clear();
+  }
+
   /** The uptime may have stood still, so nothing that was asked until now tells the time. */
   void startOver() {
     readings.clear();
     unanswered.clear();
+    toAsk.clear();
     sinceMillis = clock.uptimeMillis() + 1;
     askedMillis = Long.MIN_VALUE / 2;
   }
@@ -163,10 +175,6 @@ final class TimePoll {
 
   boolean isAskingAll() {
     return clock.uptimeMillis() < askAllUntilMillis;
-  }
-
-  private BitSet asked() {
-    return isAskingAll() ? seats : sample;
   }
 
   private TimeReadings of(BitSet group, Echo own) {
@@ -188,6 +196,10 @@ final class TimePoll {
         && echo.askedMillis() <= now
         && echo.askedMillis() >= Math.max(sinceMillis, now - PATIENCE_MILLIS)) {
       readings.put(peer, new TimeReading(peer, echo, now));
+    }
+    if (awaitedSinceMillis.containsKey(peer)) {
+      boolean isQuick = now - awaitedSinceMillis.remove(peer) <= QUICK_MILLIS;
+      window = Math.clamp(window + (isQuick ? 1 : -1), LEAST_WINDOW, MOST_WINDOW);
     }
     // A slow answer waits for the repeat too, or probes would take all that a slow mesh has.
     if (now - echo.askedMillis() <= periodMillis) {

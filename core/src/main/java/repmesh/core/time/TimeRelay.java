@@ -30,7 +30,7 @@ import repmesh.core.wire.MessageType;
 final class TimeRelay {
   private static final long ROUND_MILLIS = 500;
 
-  /** Seats without a link are mostly down, so only its own answers make a round of walks larger. */
+  /** Seats without a link are mostly down or in reach of their cell, so few are walked to. */
   private static final int LEAST_QUESTIONS = 16;
 
   private static final int QUESTIONS_PER_ANSWER = 4;
@@ -65,6 +65,8 @@ final class TimeRelay {
   private long calmMillis = Long.MAX_VALUE;
 
   private int served;
+
+  /** By how many answers this round's walks have outdone the cells. */
   private int answers;
 
   TimeRelay(
@@ -171,7 +173,8 @@ final class TimeRelay {
     long nonce = random.nextLong();
     questionsByNonce.put(nonce, new Question(nowMillis, true));
     Collections.shuffle(unlinked, random);
-    int count = Math.min(unlinked.size(), LEAST_QUESTIONS + QUESTIONS_PER_ANSWER * answers);
+    int count =
+        Math.min(unlinked.size(), LEAST_QUESTIONS + QUESTIONS_PER_ANSWER * Math.max(0, answers));
     for (int seat : unlinked.subList(0, count)) {
       peers.send(
           linked.get(random.nextInt(linked.size())),
@@ -233,9 +236,8 @@ final class TimeRelay {
     }
     peers.chargeSignatures(peer, 1);
     if (answer.isSignedBy(seat.key(), signatures)) {
-      if (question.isWalk) {
-        answers++;
-      } else {
+      answers += question.isWalk ? 1 : -1;
+      if (!question.isWalk) {
         reachedMillisBySeat.put(probe.seat(), clock.uptimeMillis());
       }
       poll.take(probe.seat(), answer.echo().askedAt(question.askedMillis));

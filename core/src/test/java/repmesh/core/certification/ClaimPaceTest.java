@@ -5,11 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.function.LongToIntFunction;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import repmesh.core.MeshCore;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.decision.state.State;
+import repmesh.core.evidence.Stance;
 import repmesh.core.log.Sections;
 import repmesh.core.log.entry.Kind;
+import repmesh.core.membership.TurnOrder;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
 
@@ -67,10 +73,50 @@ class ClaimPaceTest {
     assertThat(claims.stream().map(ClaimId::turnMillis)).doesNotHaveDuplicates();
   }
 
+  @Test
+  void aLateMeshUsesTheTurnAfterADeadSeatsButNotThatAfterALiveOnes() {
+    story.mesh.delay(700);
+    story.mesh.nodes().subList(14, SEATS).forEach(TestNode::kill);
+    accuse(120);
+
+    assertThat(claimAfter(seat -> seat >= 14)).isNotNull();
+    assertThat(claimAfter(seat -> seat < 14)).isNull();
+  }
+
+  /** In the next turn after one of such a seat, which every pace would have used. */
+  private @Nullable Claim claimAfter(IntPredicate such) {
+    MeshCore core = story.mesh.node(0).core();
+    LongToIntFunction first = millis -> TurnOrder.first(1, core.rosterInForce(), millis).getInt(0);
+    long turnMillis = story.mesh.nowMillis() / 15_000 * 15_000 + 15_000;
+    while (!such.test(first.applyAsInt(turnMillis))) {
+      turnMillis += 15_000;
+    }
+    turnMillis += Turns.TURN_MILLIS;
+    return core.claimOf(first.applyAsInt(turnMillis), turnMillis);
+  }
+
+  @Test
+  void aClaimListsItsBlocksBeforeItsLifts() {
+    story.block(0, 6);
+    story.mesh.loseAll(MessageType.CLAIM);
+    story.losePullsOfClaims();
+    story.say(Kind.CLEAR, Story.TARGET, 0, SEATS);
+    accuse(3);
+    story.mesh.run(2_000);
+
+    long turnMillis = story.mesh.nowMillis() / 15_000 * 15_000 + 15_000;
+    int maker = TurnOrder.first(1, story.mesh.node(0).core().rosterInForce(), turnMillis).getInt(0);
+    Claim claim = Objects.requireNonNull(story.mesh.node(0).core().claimOf(maker, turnMillis));
+    assertThat(claim.findings())
+        .filteredOn(Finding.Quorum.class::isInstance)
+        .map(it -> ((Finding.Quorum) it).stance())
+        .containsExactly(Stance.ATTACK, Stance.ATTACK, Stance.ATTACK, Stance.CLEAR);
+  }
+
   private void accuse(int prefixes) {
     for (int i = 0; i < prefixes; i++) {
       var entry = Story.verdict(Kind.ATTACK, Story.prefix(accused++));
-      story.mesh.nodes().forEach(node -> node.post(null, entry));
+      story.mesh.running().forEach(node -> node.post(null, entry));
       story.mesh.run(100);
     }
   }

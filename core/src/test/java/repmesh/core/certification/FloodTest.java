@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.SmallEvidence;
 import repmesh.core.evidence.Weights;
@@ -19,8 +21,10 @@ import repmesh.core.log.entry.Kind;
 import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Roster;
 import repmesh.core.testing.Bursts;
+import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 /**
  * Evidence with less room than the roster states drops its oldest verdicts. It may cost time, but
@@ -70,6 +74,63 @@ class FloodTest {
 
     story.always(
         20_000, node -> Story.blocks(node) || (!Story.isFresh(node) && node.core().isPartial()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "restart", "disk"})
+  @KnownBug(value = "evidence-fills", cases = "disk")
+  void aBlockWhoseFirstVerdictsWereDroppedComesBeforeAnyNodeIsFreshAgain(String faultOfAll) {
+    story.say(Kind.ATTACK, TARGET, 0, 2);
+    floodFrom(0, 2);
+    story.say(Kind.ATTACK, TARGET, 2, 3);
+    story.mesh.run(Timing.PROMISE_MILLIS);
+    assertThat(story.honest()).noneMatch(Story::lists);
+    if (faultOfAll.equals("restart")) {
+      story.restartAll(1_000);
+      story.honest().forEach(node -> SmallEvidence.limit(node.core(), BYTES));
+    } else if (faultOfAll.equals("disk")) {
+      for (TestNode node : story.honest()) {
+        MemoryFolder.Content content = node.data().backup();
+        content.spooled().clear();
+        node.data().restore(content);
+      }
+    }
+
+    story.always(story.mesh.rules().lifeMillis() + 90_000, Story::blocksIfFresh);
+
+    assertThat(story.honest()).allMatch(Story::isFresh);
+  }
+
+  /** By the heal the verdicts that were dropped are past their life, and still make a block. */
+  @Test
+  void soDoesOneThatALongCutHadSplit() {
+    story.mesh.cut(seat -> seat < 5);
+    story.say(Kind.ATTACK, TARGET, 4, 7);
+    for (int seat : List.of(4, 5)) {
+      story.mesh.node(seat).post(null, Story.verdicts(Kind.ATTACK, 5_000));
+      story.mesh.node(seat).post(null, Story.verdicts(Kind.CLEAR, 5_000));
+    }
+    story.mesh.run(story.mesh.rules().lifeMillis() + 90_000);
+
+    story.mesh.heal();
+
+    story.always(40_000, Story::blocksIfFresh);
+    assertThat(story.honest()).allMatch(Story::isFresh);
+  }
+
+  @Test
+  void aBlockWhoseFirstClearsWereDroppedIsNotCalledSureOnceTheNodesAreFreshAgain() {
+    story.block(5, 8);
+    story.say(Kind.CLEAR, TARGET, 0, 2);
+    floodFrom(0, 2);
+    story.say(Kind.CLEAR, TARGET, 2, 3);
+    story.mesh.run(Timing.PROMISE_MILLIS);
+
+    story.always(
+        story.mesh.rules().lifeMillis() + 90_000,
+        node -> !Story.blocks(node) || !Story.isSure(node));
+
+    assertThat(story.honest()).allMatch(Story::isFresh);
   }
 
   @Test

@@ -17,7 +17,6 @@ import repmesh.core.testing.Bursts;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 /** Slow nodes in a mesh so large that most pages come by relay. */
 class OvertakenNodeTest {
@@ -54,12 +53,8 @@ class OvertakenNodeTest {
     assertThat(slow.core().isPartial()).isFalse();
   }
 
-  /**
-   * A node among 3,000 has little to spare too, and the refill gets only that. One spell in two
-   * goes well.
-   */
+  /** The refill gets only what the node can spare. One spell could go well by chance. */
   @Test
-  @KnownBug("slow-catch-up-at-size")
   void itIsWholeTwentySecondsAfterASpellOnAQuarterOfItsCpu() {
     for (int spell = 1; spell <= 6; spell++) {
       slowDown(slow, 0.3);

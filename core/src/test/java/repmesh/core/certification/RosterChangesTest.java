@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.decision.state.Block;
+import repmesh.core.decision.state.State;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
@@ -20,6 +21,30 @@ import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
 
 class RosterChangesTest {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 200})
+  void aNodeThatMissedAChangeNeverEnforcesABlockThatWasLiftedAfterIt(int delayMillis) {
+    var story = new Story(10, 1);
+    TestNode away = story.mesh.node(9);
+    story.mesh.cut(seat -> seat == 9);
+    story.say(Kind.ATTACK, TARGET, 0, 3);
+    story.mesh.run(Timing.PROMISE_MILLIS);
+    story.publish(story.mesh.founders().roster().move("sensor-6", "elsewhere:7300"));
+    story.mesh.run(Timing.PROMISE_MILLIS);
+    assertThat(Story.blocks(story.mesh.node(0))).isTrue();
+    story.say(Kind.CLEAR, TARGET, 3, 9);
+    story.mesh.run(2 * Timing.PROMISE_MILLIS);
+
+    // Seats that start tell of their roster before they sign any heartbeat.
+    story.mesh.nodes().subList(0, 9).forEach(TestNode::cutPower);
+    story.mesh.delay(delayMillis);
+    story.mesh.heal();
+    story.mesh.nodes().subList(0, 9).forEach(TestNode::start);
+    story.await(Story::isFresh);
+
+    assertThat(away.changes()).noneMatch(change -> change.to() == State.BLOCK);
+  }
+
   /** CA4-rest, W6-wiped, and a certified block whose signers and accusers all leave. */
   @ParameterizedTest
   @ValueSource(ints = {150, 1_000, 20_000})

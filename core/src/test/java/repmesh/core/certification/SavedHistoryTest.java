@@ -10,6 +10,7 @@ import repmesh.core.roster.Roster;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
+import repmesh.testing.KnownBug;
 
 /** Of 5 seats, 3 are a wide majority. Seat 2 is all that two of those have in common. */
 class SavedHistoryTest {
@@ -143,6 +144,37 @@ class SavedHistoryTest {
     story.always(15_000, node -> !node.core().decisions().isCertified(Story.TARGET));
     shared.besideKey().report(null);
     story.await(node -> node.core().decisions().isCertified(Story.TARGET));
+  }
+
+  @Test
+  void norOneWhoseDataFolderHasFailedUntilAWriteBesideItsKeyHasSynced() {
+    away.forEach(TestNode::kill);
+    shared.besideKey().setSyncsHung(true);
+    shared.data().report("it is full");
+
+    story.say(Kind.ATTACK, Story.TARGET, 0, 2);
+
+    story.always(3_000, node -> !node.core().decisions().isCertified(Story.TARGET));
+    shared.besideKey().setSyncsHung(false);
+    story.await(node -> node.core().decisions().isCertified(Story.TARGET));
+  }
+
+  @Test
+  @KnownBug("unsynced-vote-forgotten")
+  void aSeatThatLosesPowerBeforeItsVoteIsSyncedMakesNobodyFreshWithoutTheBlock() {
+    away.forEach(TestNode::kill);
+    List<MemoryFolder> folders = List.of(shared.data(), shared.besideKey());
+    folders.forEach(folder -> folder.setSyncsHung(true));
+    story.say(Kind.ATTACK, Story.TARGET, 0, 2);
+    story.mesh.run(3_000);
+    boolean isCertified = Story.blocks(story.mesh.node(0));
+    shared.cutPower();
+    folders.forEach(folder -> folder.setSyncsHung(false));
+    story.mesh.cut(seat -> seat >= 2);
+    story.mesh.nodes().subList(2, 5).forEach(TestNode::start);
+    story.mesh.run(10_000);
+
+    story.always(20_000, node -> !isCertified || Story.blocksIfFresh(node));
   }
 
   @Test

@@ -201,6 +201,8 @@ class InquiriesTest {
     TestMesh mesh = ready(3, 7);
     Entry[] filler = new Entry[4_000];
     Arrays.fill(filler, new Entry(Kind.ATTACK, Prefix.parse("2001:db8::1/128"), Category.SCAN, 0));
+    // Or the index would spare the holder from reading these pages.
+    filler[0] = new Entry(Kind.CLEAR, TARGET, Category.SCAN, 0);
     for (int page = 0; page < 20; page++) {
       mesh.node(0).post(null, filler);
       mesh.run(500);

@@ -79,6 +79,9 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
   /** Liars' frames always wait, though everyone else's get their turn. */
   boolean isFlooded;
 
+  /** Each link has more frames whenever the core asks. */
+  boolean isStarved;
+
   private final LinkedHashMap<Integer, Deque<byte[]>> unread = new LinkedHashMap<>();
   private double busyUntilMillis;
   private long drainedMillis;
@@ -286,7 +289,7 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
 
   @Override
   public long backlogMillis() {
-    if (isFlooded) {
+    if (isFlooded || isStarved) {
       return Timing.PROMISE_MILLIS;
     }
     return unread.isEmpty() ? 0 : mesh.nowMillis() - drainedMillis;
@@ -294,7 +297,7 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
 
   @Override
   public boolean hasUnread(int peer) {
-    return unread.containsKey(peer);
+    return isStarved || unread.containsKey(peer);
   }
 
   @Override

@@ -66,6 +66,17 @@ class PageIndexTest {
   }
 
   @Test
+  void aSegmentThatIsNotWholeYetSavesMostOfTheReadingToo() {
+    put(log.subList(0, 200));
+    Prefix prefix = log.get(99).entries().getFirst().prefix();
+    PrefixScan scan = index.scan(0, List.of(prefix), 0, 150_000, 0);
+
+    assertThat(read(scan).map(Page::number)).contains(100L).hasSizeLessThan(5);
+    assertThat(scan.nextPage()).isLessThanOrEqualTo(200);
+    assertThat(scan.hasGap()).isFalse();
+  }
+
+  @Test
   void pagesThatComeNearlyInOrderAreNeverReadBack() {
     var swapped = new ArrayList<>(log);
     IntStream.range(1, PAGES / 10).forEach(i -> Collections.swap(swapped, 10 * i, 10 * i - 3));

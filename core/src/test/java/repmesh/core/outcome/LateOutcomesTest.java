@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import repmesh.core.MeshCore;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.credibility.JudgedVerdict;
 import repmesh.core.credibility.LateOutcome;
@@ -121,6 +122,26 @@ class LateOutcomesTest {
   }
 
   @Test
+  void anOutcomeCanBeRenewedWhileItHoldsItsPagesButNotRevivedOnceTheyHaveExpired() {
+    mesh = new TestMesh(6, 1, new Rules(0.21, MINUTE, MINUTE));
+    mesh.awaitAll(MINUTE, node -> node.core().unreadyReason() == null);
+    operators = optIn();
+    post(0, Kind.ATTACK, 0, 1);
+    publish(false, 0, 1);
+    MeshCore core = mesh.node(0).core();
+    List<LateOutcome> given = List.of(core.policy().changes().getFirst().change().outcome());
+    Roster brief = core.roster().roster().set(Map.of(LogRetention.SETTING, List.of("0.001")));
+    core.enrol(TestMesh.sign(brief), _ -> {});
+    mesh.run(20 * MINUTE);
+    core.requireVerdictsFor(given);
+
+    operators.enrol(new PolicyKeys(Operators.KEYS, 2, mesh.nowMillis(), true));
+    mesh.run(2 * MINUTE);
+
+    assertThatThrownBy(() -> core.requireVerdictsFor(given)).hasMessageContaining("have expired");
+  }
+
+  @Test
   void outcomesThatTrickleInShareTheirSearches() {
     for (int page = 0; page < 200; page++) {
       for (int seat = 0; seat < 6; seat++) {
@@ -130,6 +151,9 @@ class LateOutcomesTest {
       }
       mesh.run(100);
     }
+    mesh.run(20_000);
+    // That loses the index of those pages, so each search reads them all.
+    restartAll(1_000);
     mesh.run(20_000);
     long readsBefore = mesh.node(3).data().pageReads();
 

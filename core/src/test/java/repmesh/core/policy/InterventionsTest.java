@@ -30,7 +30,6 @@ import repmesh.core.roster.Signer;
 import repmesh.core.testing.Attacks;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
-import repmesh.testing.KnownBug;
 
 class InterventionsTest {
   private static final long MINUTE = 60_000;
@@ -105,6 +104,46 @@ class InterventionsTest {
   }
 
   @Test
+  void oneKeyCannotDateItsPauseBeforeABlockThatIsInForce() {
+    SignedChange backdated = alone(ON_CALL, PAUSE, "*", 30 * MINUTE);
+    accuseAll(OLD);
+    mesh.run(30_000);
+    assertThatThrownBy(() -> operators.submit(0, backdated)).hasMessageContaining("within 30 s");
+    assertAll(OLD, State.BLOCK);
+  }
+
+  @Test
+  void aPauseThatIsHeldCanBePostedAgainAtAnyAge() {
+    SignedChange pause = alone(ON_CALL, PAUSE, "*", 30 * MINUTE);
+    operators.publish(pause);
+    mesh.run(40_000);
+    operators.publish(pause);
+  }
+
+  @Test
+  void aPauseThatIsDatedBeforeMidnightUsesUpTheNextDaysMinutes() {
+    long midnight = 20_000 * PolicyChange.DAY_MILLIS;
+    SignedChange first = aloneFrom(midnight - 1, 29 * MINUTE + 1);
+    for (long minutes : List.of(1L, 2L)) {
+      SignedChange second = aloneFrom(midnight + 29 * MINUTE, minutes * MINUTE);
+      PolicySet set = PolicySet.of(List.of(second, first));
+      assertThat(set.isInForce(first.change(), midnight)).isTrue();
+      assertThat(set.isInForce(second.change(), midnight + 29 * MINUTE)).isEqualTo(minutes == 1);
+    }
+  }
+
+  @Test
+  void aBlockThatReturnedAfterALiftIsNotPausedByItsRenewal() {
+    accuseAll(OLD);
+    operators.publish(joint(LIFT, OLD.toString(), 120 * MINUTE));
+    accuseAll(OLD);
+    operators.publish(joint(PAUSE, "*", 10 * MINUTE));
+    mesh.run(1_000);
+    accuseAll(OLD);
+    assertAll(OLD, State.BLOCK);
+  }
+
+  @Test
   void aLiftEndsABlockAndTheSensorsOwnUntilANewerQuorum() {
     accuseAll(OLD);
     accuseAll(NEW);
@@ -159,7 +198,6 @@ class InterventionsTest {
   }
 
   @Test
-  @KnownBug("pause-after-restart")
   void aNodeThatRestartsInAPauseKeepsABlockFromBeforeIt() {
     say(OWN, 100, away.number());
     operators.publish(joint(PAUSE, "*", 60 * MINUTE));
@@ -339,6 +377,12 @@ class InterventionsTest {
 
   private SignedChange alone(Signer key, String kind, String subject, long forMillis) {
     return operators.sign(change(key, true, kind, subject, forMillis), key);
+  }
+
+  private SignedChange aloneFrom(long millis, long forMillis) {
+    return operators.sign(
+        new PolicyChange(PAUSE, "*", ON_CALL.key(), true, millis, millis + forMillis, 0, "", ""),
+        ON_CALL);
   }
 
   private PolicyChange change(

@@ -11,6 +11,8 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.testing.Attacks;
@@ -20,12 +22,14 @@ import repmesh.core.wire.MessageType;
 
 /** Sixteen seats, of which three may lie. Their heartbeats alone take 21 signatures a second. */
 class CongestionTest {
-  private final TestMesh mesh = TestMesh.ready(16, 1);
+  private TestMesh mesh = TestMesh.ready(16, 1);
   private final List<List<Outcome>> answers = new ArrayList<>();
   private int prefixes;
 
-  @Test
-  void aMeshThatCannotCheckAllHeartbeatsStaysFreshAndBlocksInTimeAndThenSpeedsUpAgain() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void aMeshThatCannotCheckAllHeartbeatsStaysFreshAndBlocksInTimeAndThenSpeedsUpAgain(long seed) {
+    mesh = TestMesh.ready(16, seed);
     mesh.nodes().forEach(node -> node.checkEachSecond(18));
     post(20_000);
     answers.clear();

@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import repmesh.core.decision.state.State;
+import repmesh.core.gossip.PagePace;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
 
 class PagePaceTest {
   private final TestMesh mesh = TestMesh.ready(7, 1);
@@ -33,6 +35,23 @@ class PagePaceTest {
     assertThat(mesh.nodes())
         .allMatch(node -> node.conditions().size() == 1)
         .allMatch(node -> node.stateOf(prefix(answers.size() - 1)) == State.BLOCK);
+  }
+
+  @Test
+  void aNodeDoesNotTakeTheLongestGapForItsOwnLateness() {
+    mesh.nodes().forEach(node -> node.core().pace().set(PagePace.MOST_SET_MILLIS));
+    mesh.delay(100);
+    mesh.node(0).flood();
+    mesh.run(10_000);
+    var sweeps = new int[7];
+    mesh.filter((from, _, frame) -> {
+      sweeps[from] += Writes.is(MessageType.SWEEP, frame) ? 1 : 0;
+      return true;
+    });
+
+    mesh.run(30_000);
+
+    assertThat(sweeps[0]).isGreaterThan(sweeps[1] * 3 / 4);
   }
 
   @Test

@@ -16,7 +16,12 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.log.Head;
+import repmesh.core.log.KeyRetention;
 import repmesh.core.log.StoredPage;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.SignedRoster;
+import repmesh.core.testing.Attacks;
+import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
@@ -35,6 +40,29 @@ class RetryTest {
     assertThat(answer(mesh, second)).isEqualTo(numbers(1, 3));
     assertThat(answer(mesh, other)).isEqualTo(new Outcome.KeyReused());
     write(mesh, 0, 4);
+  }
+
+  @Test
+  void aNewKeyWhoseRosterHasWaitedForAnHourStillKnowsARetry() {
+    assertThat(post(mesh, 0, "key", verdicts(1, 3))).isEqualTo(numbers(1, 3));
+    Roster roster = mesh.founders().roster().rotate("sensor-0", FakeSigner.numbered(5).key());
+    for (int key = 6; key < 12; key++) {
+      roster = roster.add(TestMesh.applicant(key), mesh.nowMillis());
+    }
+    SignedRoster next = TestMesh.sign(roster);
+    mesh.node(1).core().enrol(next, _ -> {});
+    mesh.run(1_000);
+    author.kill();
+    mesh.add(5, next, null).takeOverMachineOf(author);
+    mesh.node(5).start();
+    mesh.run(KeyRetention.MILLIS + 60_000);
+    assertThat(mesh.node(5)).matches(Attacks::isFresh);
+    assertThat(mesh.node(5).core().rosterInForce().version()).isEqualTo(1);
+
+    IntStream.range(6, 12).forEach(key -> mesh.add(key, next, null).start());
+    mesh.await(60_000, () -> mesh.node(5).core().unreadyReason() == null);
+
+    assertThat(post(mesh, 5, "key", verdicts(1, 3))).isInstanceOf(Outcome.InFormerLog.class);
   }
 
   @Test

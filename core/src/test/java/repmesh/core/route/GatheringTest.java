@@ -10,7 +10,7 @@ class GatheringTest {
   private static final long START_MILLIS = 1_000;
   private static final TaggedFrame FRAME = new TaggedFrame(1, 1, 1, new byte[1]);
 
-  private final Gathering gathering = new Gathering();
+  private final Gathering gathering = new Gathering(0);
 
   @Test
   void aCellsReceiptsGoTogetherAsSoonAsTheLastHasCome() {
@@ -33,12 +33,12 @@ class GatheringTest {
     gathering.add(FRAME, true, SEATS, START_MILLIS + 100);
     long dueMillis = gathering.dueMillis();
     assertThat(dueMillis - START_MILLIS)
-        .isLessThan(Timing.syncGapMillis(SEATS) + Timing.forwardMillis(SEATS));
+        .isLessThan(Timing.syncGapMillis(SEATS) + Timing.forwardMillis(SEATS, 0));
     gathering.take(SEATS, dueMillis);
 
     gathering.add(FRAME, true, SEATS, dueMillis);
 
-    assertThat(gathering.dueMillis()).isEqualTo(dueMillis + Timing.forwardMillis(SEATS));
+    assertThat(gathering.dueMillis()).isEqualTo(dueMillis + Timing.forwardMillis(SEATS, 0));
   }
 
   @Test

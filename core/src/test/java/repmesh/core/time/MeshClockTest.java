@@ -375,6 +375,18 @@ class MeshClockTest {
   }
 
   @Test
+  void aNodeWhoseQuestionsGoUnansweredAsksNoFasterInALargeMesh() {
+    mesh = new TestMesh(400, 5, Rules.DEFAULT);
+    nodes(1, 400).forEach(TestNode::kill);
+    mesh.run(8_000);
+    var sent = new int[256];
+    mesh.filter((_, _, frame) -> sent[frame[0]]++ < 0);
+    mesh.run(4_000);
+
+    assertThat(sent[MessageType.RELAYED_PROBE.tag()]).isBetween(100, 2 * 128);
+  }
+
+  @Test
   void restartsOnSlowLinksDoNotWalkTheTimeBack() {
     mesh.delay(300);
     for (int restart = 0; restart < 21; restart++) {

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import repmesh.lab.adversary.SelfishRelay;
+import repmesh.lab.bench.drive.Sybils;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.ClusterException;
 import repmesh.lab.cluster.Hosts;
@@ -26,7 +27,7 @@ public final class HostPlan {
   private HostPlan() {}
 
   /**
-   * The sites that the same cuts strike share some hosts, in proportion to their seats. Those that
+   * The sites that the same cuts strike share some hosts, in proportion to their nodes. Those that
    * none strikes get the first.
    *
    * @param isSelfish whether half the liars drop what they should pass on, and the others delay it
@@ -40,7 +41,9 @@ public final class HostPlan {
       List<String> jvmFlags) {
     var trace = new Generator(workload);
     Layout layout = new Layout(Layout.of(trace.sensors()).seats(), settings, jvmFlags);
-    Cluster cluster = Cluster.plan(dir, layout, new Hosts(List.of(), pins(trace, hosts)));
+    Map<String, Integer> guests = guests(trace);
+    var where = new Hosts(List.of(), pins(trace, hosts, guests), guests);
+    Cluster cluster = Cluster.plan(dir, layout, where);
     List<Sensor> liars = trace.liars();
     for (int i = 0; i < liars.size() && isSelfish; i++) {
       cluster.makeHostile(
@@ -58,15 +61,29 @@ public final class HostPlan {
     }
   }
 
-  private static Map<String, List<String>> pins(Trace trace, List<String> hosts) {
+  /** A guest costs its sponsor's host as much as a seat, and the sponsors are in a few sites. */
+  private static Map<String, Integer> guests(Trace trace) {
+    return trace.sensors().stream()
+        .filter(sensor -> !sensor.isSeat())
+        .flatMap(sybil -> Sybils.sponsorOf(trace, sybil).stream())
+        .collect(Collectors.toMap(Sensor::name, _ -> 1, Integer::sum));
+  }
+
+  private static Map<String, List<String>> pins(
+      Trace trace, List<String> hosts, Map<String, Integer> guests) {
     List<List<Sensor>> sides = sides(trace, trace.sensors());
     if (hosts.stream().distinct().count() < Math.max(sides.size(), hosts.size())) {
       throw new ClusterException("give %d hosts or more, and each once".formatted(sides.size()));
     }
     var shares = new int[sides.size()];
     Arrays.fill(shares, 1);
+    int[] nodes =
+        sides.stream()
+            .mapToInt(
+                side -> side.stream().mapToInt(s -> 1 + guests.getOrDefault(s.name(), 0)).sum())
+            .toArray();
     Comparator<Integer> byLoad =
-        Comparator.comparingDouble(side -> (double) sides.get(side).size() / shares[side]);
+        Comparator.comparingDouble(side -> (double) nodes[side] / shares[side]);
     for (int given = shares.length; given < hosts.size(); given++) {
       shares[IntStream.range(0, shares.length).boxed().max(byLoad).orElseThrow()]++;
     }

@@ -94,7 +94,9 @@ public final class RigBench {
     progress.accept("founding a mesh of " + plan.workload().nodes());
     Supplier<Report> judging;
     try (Cluster cluster =
-        Cluster.unstarted(Layout.of(generated.sensors()).withJvmFlags(plan.nodeFlags()))) {
+        Cluster.unstarted(
+            new Layout(
+                Layout.of(generated.sensors()).seats(), plan.settings(), plan.nodeFlags()))) {
       judging = new RigBench(plan, generated, cluster, progress).play();
     }
     progress.accept("judging");
@@ -144,10 +146,10 @@ public final class RigBench {
     Trace logged =
         DerivedTrace.tapped(withKills(rig.logged()), event -> check.ifPresent(c -> c.count(event)));
     Timed seen = timed.join();
+    List<Recording> judged = List.of(recording.withSetbacks(rig.setbacks()));
     return () -> {
       Report report =
-          Bench.judge(
-              Bench.heading(workload).put("scenario", "rig"), logged, terms, List.of(recording), 0);
+          Bench.judge(Bench.heading(workload).put("scenario", "rig"), logged, terms, judged, 0);
       ObjectNode more = figures.of(seen.work(), report, problems).setAll(seen.vitals());
       Report.put(more, "wiped_to_fresh_s", secondsToFresh(Fault.Action.WIPE, recording, problems));
       Report.put(
@@ -209,13 +211,12 @@ public final class RigBench {
    */
   private void notePeersWeights(Rig rig) {
     Api api = cluster.api(node.name());
-    for (long atMillis = plan.disturbedFromMillis(); atMillis < Long.MAX_VALUE; ) {
-      clock.sleepUntil(atMillis);
-      if (!Throttle.isWell(api)) {
+    while (true) {
+      if (api.probe().isEmpty() || !Throttle.isWell(api)) {
         int[] lowest = rig.weights().join();
         peersWeights.add(new Opinion(clock.millis(), lowest, new int[lowest.length]));
       }
-      atMillis = clock.millis() + Opinion.ROUND_MILLIS;
+      clock.sleep(Opinion.ROUND_MILLIS);
     }
   }
 

@@ -2,8 +2,7 @@ package repmesh.lab.bench;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import repmesh.lab.rig.Collusion;
 import repmesh.lab.traffic.Fault;
@@ -15,6 +14,7 @@ import repmesh.lab.traffic.Workload;
  * @param wipeAtSeconds when, in the timed seconds, the node is killed and loses its disk
  * @param restartAtSeconds when it is killed and keeps its disk
  * @param core the one core to which the node is held
+ * @param settings for the node's config
  * @param withConsole whether the node has a console open
  */
 public record RigPlan(
@@ -25,6 +25,7 @@ public record RigPlan(
     @Nullable Throttle throttle,
     @Nullable Integer core,
     List<String> jvmFlags,
+    Map<String, String> settings,
     boolean withConsole) {
   /** In a smaller mesh, real nodes are cheap and cells have nobody to follow through. */
   private static final int FEWEST_NODES = 32;
@@ -59,16 +60,6 @@ public record RigPlan(
           new Fault(millisOf(restartAtSeconds), Fault.Action.KILL, List.of(node), DOWN_MILLIS));
     }
     return kills;
-  }
-
-  /** When the node is first killed or throttled, or {@link Long#MAX_VALUE} if it is left alone. */
-  long disturbedFromMillis() {
-    return Stream.of(
-            wipeAtSeconds, restartAtSeconds, throttle == null ? null : throttle.atSeconds())
-        .filter(Objects::nonNull)
-        .mapToLong(this::millisOf)
-        .min()
-        .orElse(Long.MAX_VALUE);
   }
 
   /** From the start of the trace. */

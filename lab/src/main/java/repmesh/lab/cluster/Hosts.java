@@ -14,12 +14,18 @@ import java.util.stream.Collectors;
  * @param shared take equal shares of the sites that are not pinned, each site kept together as far
  *     as that allows
  * @param pinned the hosts of a site, which take equal shares of it
+ * @param guests how many will join each named seat on its host, and count toward that host's share
  */
-public record Hosts(List<String> shared, Map<String, List<String>> pinned) {
+public record Hosts(
+    List<String> shared, Map<String, List<String>> pinned, Map<String, Integer> guests) {
   static final int FIRST_PORT = 7400;
 
   /** Some systems hand out the ports from here up to outgoing connections. */
   static final int PORT_LIMIT = 16_384;
+
+  public Hosts(List<String> shared, Map<String, List<String>> pinned) {
+    this(shared, pinned, Map.of());
+  }
 
   /** A place for each seat, in the order of the seats. */
   List<Place> place(List<Seat> seats) {
@@ -34,8 +40,11 @@ public record Hosts(List<String> shared, Map<String, List<String>> pinned) {
             .collect(Collectors.groupingBy(this::hostsOf, LinkedHashMap::new, Collectors.toList()));
     var hostOfSeat = new HashMap<Seat, String>();
     groups.forEach((hosts, group) -> {
-      for (int i = 0; i < group.size(); i++) {
-        hostOfSeat.put(group.get(i), hosts.get((int) ((long) i * hosts.size() / group.size())));
+      long all = group.stream().mapToLong(this::nodesWith).sum();
+      long before = 0;
+      for (Seat seat : group) {
+        hostOfSeat.put(seat, hosts.get((int) (before * hosts.size() / all)));
+        before += nodesWith(seat);
       }
     });
     var counts = new HashMap<String, Integer>();
@@ -44,6 +53,10 @@ public record Hosts(List<String> shared, Map<String, List<String>> pinned) {
         .map(hostOfSeat::get)
         .forEachOrdered(host -> places.add(place(host, counts.merge(host, 1, Integer::sum) - 1)));
     return places;
+  }
+
+  private int nodesWith(Seat seat) {
+    return 1 + guests.getOrDefault(seat.name(), 0);
   }
 
   private List<String> hostsOf(Seat seat) {

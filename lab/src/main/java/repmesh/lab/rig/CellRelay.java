@@ -56,7 +56,7 @@ final class CellRelay {
         rest.clear();
         long flushed = ++flushes;
         wire.after(
-            Timing.bundleMillis(cast.seats()),
+            Timing.bundleMillis(cast.seats(), cast.setGapMillis),
             () -> {
               if (flushed == flushes) {
                 flush();

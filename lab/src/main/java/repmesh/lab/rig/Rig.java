@@ -11,10 +11,12 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.SignedRoster;
+import repmesh.lab.bench.recording.Recording.Setback;
 import repmesh.lab.cluster.Folder;
 import repmesh.lab.traffic.Event;
 import repmesh.lab.traffic.Fault;
 import repmesh.lab.traffic.Trace;
+import repmesh.node.config.Config;
 import repmesh.node.config.KeyFile;
 import repmesh.node.config.RosterFile;
 
@@ -77,15 +79,15 @@ public final class Rig implements AutoCloseable {
             trace.sensors(),
             trace.sensors().stream().map(seat -> KeyFile.read(folder.key(seat.name()))).toList(),
             node,
-            collusion);
+            collusion,
+            Config.load(folder.config(trace.sensors().get(node).name())).pageGapMillis());
     seats = new SimulatedSeats(cast, roster, pulse);
     refused = new BitSet[cast.seats()];
     refused[node] = new BitSet();
     int count =
         Math.clamp(Math.round(verdictsPerSecond / VERDICTS_PER_SECOND_PER_SHIFT), 1, MOST_SHIFTS);
     for (int i = 0; i < count; i++) {
-      int shift = i;
-      IntPredicate isPlayed = seat -> seat != node && cast.cellOf(seat) % count == shift;
+      IntPredicate isPlayed = playedBy(i, count);
       List<Integer> played = cast.simulated().filter(isPlayed).boxed().toList();
       TracePlayer.Authors authors = seats.authors(played);
       played.forEach(seat -> refused[seat] = authors.refused(seat));
@@ -132,6 +134,22 @@ public final class Rig implements AutoCloseable {
   /** Once closed: the trace without the entries that no simulated seat logged. */
   public Trace logged() {
     return DerivedTrace.without(trace, List.of(refused)::get);
+  }
+
+  /** Once closed: the entries of that trace which the simulated seats took late. */
+  public List<Setback> setbacks() {
+    var setbacks = new ArrayList<Setback>();
+    for (int shift = 0; shift < players.size(); shift++) {
+      LateTicks late = players.get(shift).late();
+      if (!late.isEmpty()) {
+        setbacks.addAll(late.setbacks(logged().events(playedBy(shift, players.size()))));
+      }
+    }
+    return setbacks;
+  }
+
+  private IntPredicate playedBy(int shift, int shifts) {
+    return seat -> seat != cast.node && cast.cellOf(seat) % shifts == shift;
   }
 
   @Override

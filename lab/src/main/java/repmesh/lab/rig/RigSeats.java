@@ -38,6 +38,9 @@ final class RigSeats {
   /** The seat of the real node. */
   final int node;
 
+  /** The {@code page_gap_ms} of every seat. */
+  final long setGapMillis;
+
   private final List<Sensor> sensors;
   private final List<Ed25519> keys;
   private final Collusion collusion;
@@ -55,7 +58,9 @@ final class RigSeats {
       List<Sensor> sensors,
       List<Ed25519> keys,
       int node,
-      Collusion collusion) {
+      Collusion collusion,
+      long setGapMillis) {
+    this.setGapMillis = setGapMillis;
     this.directory = directory;
     this.sensors = sensors;
     this.keys = keys;

@@ -103,7 +103,7 @@ final class RoutedSeats {
       exchange.send(seat, frame);
     } else if (tagger != null && cast.isAlive(seat) && cast.forwards(relay)) {
       sentMillis[seat] = Math.max(sentMillis[seat] + 1, nowMillis);
-      Gathering gathering = gathered.computeIfAbsent(relay, _ -> new Gathering());
+      Gathering gathering = gathered.computeIfAbsent(relay, _ -> new Gathering(cast.setGapMillis));
       long dueBeforeMillis = gathering.dueMillis();
       gathering.add(
           TaggedFrame.of(tagger, seat, cast.node, sentMillis[seat], frame).from(seat),
@@ -126,7 +126,7 @@ final class RoutedSeats {
             .filter(seat -> seat != relay && cast.isAlive(seat) && !cast.nodeWitnesses(seat))
             .count();
     gathered
-        .computeIfAbsent(relay, _ -> new Gathering())
+        .computeIfAbsent(relay, _ -> new Gathering(cast.setGapMillis))
         .await((int) receipts, cast.clock.uptimeMillis());
   }
 
@@ -163,6 +163,6 @@ final class RoutedSeats {
   }
 
   private long gatherMillis() {
-    return Timing.forwardMillis(cast.seats());
+    return Timing.forwardMillis(cast.seats(), cast.setGapMillis);
   }
 }

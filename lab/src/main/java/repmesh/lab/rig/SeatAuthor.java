@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.gossip.CompactItem;
 import repmesh.core.gossip.Item;
+import repmesh.core.gossip.PagePace;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Allowance;
@@ -48,6 +49,7 @@ final class SeatAuthor {
   private final Signatures signatures;
   private final Allowance allowance;
   private final long gapMillis;
+  private final long heartbeatMillis;
   private final SplittableRandom random;
   private final List<Entry> request = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
@@ -71,14 +73,17 @@ final class SeatAuthor {
     this.pulse = pulse;
     signatures = cast.signatures(seat);
     allowance = Allowance.toWrite(cast.directory.roster(), seat);
-    gapMillis = allowance.pageGapMillis();
+    var pace = new PagePace(() -> 0);
+    pace.set(cast.setGapMillis);
+    gapMillis = pace.pageMillis(allowance);
+    heartbeatMillis = pace.heartbeatMillis();
     random = new SplittableRandom(seat);
     last = PageHeader.origin(seat);
   }
 
   /** Seats that began together would stay in step. */
   void start() {
-    tickDueMillis = cast.clock.uptimeMillis() + random.nextLong(Timing.HEARTBEAT_MILLIS);
+    tickDueMillis = cast.clock.uptimeMillis() + random.nextLong(heartbeatMillis);
   }
 
   void offer(Entry entry) {
@@ -114,7 +119,7 @@ final class SeatAuthor {
       return null;
     }
     tickDueMillis += Timing.TICK_MILLIS;
-    return nowMillis - signedMillis > Timing.HEARTBEAT_MILLIS - Timing.TICK_MILLIS / 2
+    return nowMillis - signedMillis > heartbeatMillis
         ? new Signed(signHeartbeat(stampMillis, sections.apply(seat)), null)
         : null;
   }

@@ -120,6 +120,7 @@ final class SharedCore implements AutoCloseable {
             new ThreadWorker(),
             Runtime.getRuntime().maxMemory() / 2);
     core = new MeshCore(machine, Rules.DEFAULT, roster, null, new Unheeded());
+    core.pace().set(cast.setGapMillis);
     sections = core.sections();
     term = core.term();
   }
@@ -148,7 +149,9 @@ final class SharedCore implements AutoCloseable {
   /** A frame that its signer has just sent to its witnesses. */
   void hear(int signer, byte[] frame) {
     long waitMillis =
-        MessageType.of(frame) == MessageType.RELAY ? Timing.bundleMillis(cast.seats()) / 2 : 0;
+        MessageType.of(frame) == MessageType.RELAY
+            ? Timing.bundleMillis(cast.seats(), cast.setGapMillis) / 2
+            : 0;
     int witness = anySeatBut(signer);
     strand.after(RigSeats.usualOneWayMillis() + waitMillis, () -> receive(witness, frame));
   }
@@ -270,7 +273,9 @@ final class SharedCore implements AutoCloseable {
     byte[] section = takesTurnHere(seat) ? core.ceilingOf(turn) : new byte[0];
     if (section.length > 0) {
       ceilings.put(seat, section);
-      strand.after(2 * Timing.HEARTBEAT_MILLIS, () -> ceilings.remove(seat, section));
+      strand.after(
+          2 * Math.max(Timing.HEARTBEAT_MILLIS, cast.setGapMillis),
+          () -> ceilings.remove(seat, section));
     }
   }
 

@@ -209,7 +209,8 @@ final class SimulatedSeats implements AutoCloseable, SeatConnection.Listener {
       routed.heard(page.signed());
       routed.awaitReceipts(seat);
       long bundleMillis =
-          cast.relayDelayMillis(seat) + random.nextLong(Timing.bundleMillis(cast.seats()) + 1);
+          cast.relayDelayMillis(seat)
+              + random.nextLong(Timing.bundleMillis(cast.seats(), cast.setGapMillis) + 1);
       if (bundleMillis < Collusion.WITHHOLD_MILLIS) {
         cellOf(seat)
             .filter(it -> it != seat)

@@ -31,6 +31,7 @@ final class TracePlayer implements AutoCloseable {
   private final RigHealth pulse;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("rig-authors").factory());
+  private final LateTicks late = new LateTicks();
   private volatile long fromMillis = Long.MAX_VALUE;
   private volatile long untilMillis;
 
@@ -59,6 +60,11 @@ final class TracePlayer implements AutoCloseable {
     this.fromMillis = fromMillis;
   }
 
+  /** Once closed. */
+  LateTicks late() {
+    return late;
+  }
+
   @Override
   public void close() {
     feed.close();
@@ -70,6 +76,9 @@ final class TracePlayer implements AutoCloseable {
     boolean playing = now >= fromMillis;
     long lateMillis =
         playing ? feed.takeUntil(now - fromMillis, (entry, seat) -> authors.offer(seat, entry)) : 0;
+    if (playing) {
+      late.note(now - fromMillis - lateMillis, now - fromMillis);
+    }
     authors.poll(now, playing && now < untilMillis);
     pulse.scribesLate.recordValue(lateMillis + clock.uptimeMillis() - now);
   }

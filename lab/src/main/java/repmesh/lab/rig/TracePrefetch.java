@@ -21,7 +21,7 @@ final class TracePrefetch implements AutoCloseable {
   private final Thread thread;
   private ByteReader current = new ByteReader(new byte[0]);
 
-  /** Of the next event in the current lump. */
+  /** Of the next event in the current lump, or else of its last. */
   private long atMillis;
 
   /** {@code tap} sees every event, ahead of its time. */
@@ -39,7 +39,7 @@ final class TracePrefetch implements AutoCloseable {
 
   /**
    * Hands over the entries that are due and ready, with their sensors, and returns how late the
-   * first of them was.
+   * first of them was, or may be if it is not ready.
    */
   long takeUntil(long nowMillis, ObjIntConsumer<Entry> taker) {
     long lateMillis = 0;
@@ -47,7 +47,7 @@ final class TracePrefetch implements AutoCloseable {
       if (current.remaining() == 0) {
         byte[] next = ready.poll();
         if (next == null) {
-          return lateMillis;
+          return thread.isAlive() ? Math.max(lateMillis, nowMillis - atMillis) : lateMillis;
         }
         current = new ByteReader(next);
         atMillis = current.number();

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import repmesh.lab.bench.drive.Sybils;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.traffic.BenchScenario;
 import repmesh.lab.traffic.Fault;
@@ -29,6 +30,23 @@ class HostPlanTest {
             tuple(Fault.Action.CUT, 580_000L, 60_000L, 297),
             tuple(Fault.Action.WIPE, 670_000L, 5_000L, 20),
             tuple(Fault.Action.KILL, 730_000L, 5_000L, 1_020));
+  }
+
+  @Test
+  void aHostThatWillHaveGuestsGetsFewerSeats() {
+    var workload = new Workload(BenchScenario.BURST, 100, 20, 60, 1, 150, 1, 0.1, 5, 0);
+    var trace = new Generator(workload);
+    List<String> hosts = List.of("a", "b", "c", "d", "e", "f", "g");
+
+    Cluster cluster = HostPlan.write(folder, workload, hosts, false, Map.of(), List.of());
+
+    for (String host : hosts) {
+      List<String> names = cluster.namesOn(host);
+      assertThat(trace.sensors())
+          .map(sensor -> sensor.isSeat() ? sensor : Sybils.sponsorOf(trace, sensor).orElseThrow())
+          .filteredOn(seat -> names.contains(seat.name()))
+          .hasSizeBetween(14, 16);
+    }
   }
 
   @Test

@@ -1,7 +1,9 @@
 package repmesh.node.api;
 
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Prefix;
 
 /**
@@ -10,7 +12,13 @@ import repmesh.core.log.entry.Prefix;
  * @param awaitsCertificate the new state is local, and rests on a quorum
  */
 record Change(
-    Prefix prefix, State from, State to, boolean awaitsCertificate, boolean stale, long atMillis) {
+    Prefix prefix,
+    State from,
+    State to,
+    boolean awaitsCertificate,
+    boolean stale,
+    long atMillis,
+    @Nullable Category category) {
   boolean entersOrLeaves(Set<State> states) {
     return states.contains(from) || states.contains(to);
   }

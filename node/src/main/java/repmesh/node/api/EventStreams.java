@@ -30,6 +30,9 @@ final class EventStreams {
   private static final int MAX_STREAMS = 256;
   private static final int EVENTS_PER_PIECE = 256;
 
+  /** A turn of a starved thread is long, and most changes are of states that nobody asked for. */
+  private static final int MOST_READS_PER_PIECE = 16;
+
   private final Events events;
   private final Executor apiThread;
   private final Room readers;
@@ -127,6 +130,10 @@ final class EventStreams {
   private final class Stream implements Source {
     private final Room room;
     private final Set<State> states;
+
+    /** The changes before this are history, which is old at the client's own wish. */
+    private final long openedAt = events.end();
+
     private ArrayDeque<Change> resend;
     private long takenBytes;
     private long position;
@@ -201,19 +208,22 @@ final class EventStreams {
     }
 
     private boolean writeChanges(StringBuilder text) {
-      List<Change> changes = events.read(position, EVENTS_PER_PIECE);
-      if (changes == null) {
-        overtaken = true;
-        return false;
-      }
-      boolean stale = events.isStale();
-      for (Change change : changes) {
-        position++;
-        if (change.entersOrLeaves(states)) {
-          write(text, events.idOf(position), change, stale);
+      long before = position;
+      for (int i = 0; i < MOST_READS_PER_PIECE && text.length() < PIECE_BYTES; i++) {
+        List<Change> changes = events.read(position, EVENTS_PER_PIECE);
+        overtaken = changes == null;
+        if (changes == null || changes.isEmpty()) {
+          break;
+        }
+        boolean stale = events.isStaleAt(Math.max(openedAt, position + changes.size()));
+        for (Change change : changes) {
+          position++;
+          if (change.entersOrLeaves(states)) {
+            write(text, events.idOf(position), change, stale);
+          }
         }
       }
-      return !changes.isEmpty();
+      return position > before;
     }
 
     private void dropResend() {
@@ -230,6 +240,9 @@ final class EventStreams {
     text.append("\",\"state\":\"").append(Json.word(change.to()));
     text.append("\",\"stale\":").append(change.stale() || staleNow);
     text.append(change.awaitsCertificate() ? ",\"certified\":false" : "");
+    if (change.category() != null) {
+      text.append(",\"category\":\"").append(Json.word(change.category())).append('"');
+    }
     text.append(",\"time\":\"").append(Json.time(change.atMillis())).append("\"}\n\n");
   }
 }

@@ -1,14 +1,18 @@
 package repmesh.node.api;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.status.Condition;
 
@@ -26,8 +30,15 @@ public final class Events {
   /** Ids start with this, so that one from an earlier run is never taken for a position in this. */
   private final String run = Long.toHexString(ThreadLocalRandom.current().nextLong()) + "-";
 
+  /** Whoever has every change before that position is fresh until then. */
+  private record Deadline(long position, long nanos) {}
+
+  /** Those of the last 10 s. They pass by themselves, since a core that hangs says nothing. */
+  private final ArrayDeque<Deadline> deadlines = new ArrayDeque<>();
+
   private final ChangeRing ring;
   private final LongSupplier clock;
+  private final LongSupplier nanoTime;
   private final long[] prefixesByState = new long[State.values().length];
   private long blocksBegun;
   private long freshnessChanges;
@@ -37,6 +48,7 @@ public final class Events {
   private Predicate<Prefix> isInDoubt = _ -> false;
   private Predicate<Prefix> isNewBlock = _ -> true;
   private Predicate<Prefix> awaitsCertificate = _ -> false;
+  private BiFunction<Prefix, State, @Nullable Category> categoryOf = (_, _) -> null;
 
   /** The node's state, and how many prefixes are in each, at one moment. */
   record Census(
@@ -56,18 +68,21 @@ public final class Events {
 
   /** {@code clock} dates the changes, on the core's thread. */
   public Events(LongSupplier clock) {
-    this(CAPACITY, clock);
+    this(CAPACITY, clock, System::nanoTime);
   }
 
-  Events(int capacity, LongSupplier clock) {
+  Events(int capacity, LongSupplier clock, LongSupplier nanoTime) {
     this.clock = clock;
+    this.nanoTime = nanoTime;
     ring = new ChangeRing(capacity);
   }
 
   public synchronized void changed(Prefix prefix, State from, State to) {
-    boolean stale = isStale() || isInDoubt.test(prefix);
+    boolean stale = condition == Condition.STALE || isInDoubt.test(prefix);
     boolean isQuorum = to == State.LOCAL && awaitsCertificate.test(prefix);
-    var change = new Change(prefix, from, to, isQuorum, stale, clock.getAsLong());
+    var change =
+        new Change(
+            prefix, from, to, isQuorum, stale, clock.getAsLong(), categoryOf.apply(prefix, to));
     ring.add(change);
     prefixesByState[from.ordinal()]--;
     prefixesByState[to.ordinal()]++;
@@ -100,10 +115,22 @@ public final class Events {
     awaitsCertificate = test;
   }
 
+  public synchronized void takeCategoriesFrom(
+      BiFunction<Prefix, State, @Nullable Category> source) {
+    categoryOf = source;
+  }
+
   public synchronized void conditionChanged(Condition condition) {
     freshnessChanges +=
         (condition == Condition.FRESH) != (this.condition == Condition.FRESH) ? 1 : 0;
     this.condition = condition;
+  }
+
+  /** The changes so far keep the node fresh for so long. */
+  public synchronized void freshFor(long millis) {
+    long nowNanos = nanoTime.getAsLong();
+    deadlines.removeIf(it -> it.nanos - nowNanos <= 0);
+    deadlines.add(new Deadline(ring.end(), nowNanos + TimeUnit.MILLISECONDS.toNanos(millis)));
   }
 
   /**
@@ -116,11 +143,21 @@ public final class Events {
   }
 
   synchronized boolean isStale() {
-    return condition == Condition.STALE;
+    return isStaleAt(ring.end());
+  }
+
+  /** Whether the node is stale, or would be without the changes from that position on. */
+  synchronized boolean isStaleAt(long position) {
+    if (condition != Condition.FRESH) {
+      return condition == Condition.STALE;
+    }
+    long nowNanos = nanoTime.getAsLong();
+    return deadlines.stream().noneMatch(it -> it.position <= position && it.nanos - nowNanos > 0);
   }
 
   synchronized Census census() {
-    return new Census(condition, prefixesByState.clone(), blocksBegun, freshnessChanges);
+    Condition now = isStale() ? Condition.STALE : condition;
+    return new Census(now, prefixesByState.clone(), blocksBegun, freshnessChanges);
   }
 
   /** The position after the latest change. */

@@ -196,12 +196,14 @@ final class PolicyRoutes {
   private CompletableFuture<Answer> change(Request request) {
     boolean mayRevive = request.flag("revive");
     PolicyFile sent = parse(request.body());
-    return core.<Policy.Copies>await(
-            (node, done) -> {
+    return core.<Boolean>await(
+            (node, done) -> node.prepareFor(sent.changes(), () -> done.accept(true)))
+        .thenCompose(_ ->
+            core.<Policy.Copies>await((node, done) -> {
               RefusedException.unless(
                   sent.mesh().equals(node.roster().roster().meshId()), "it is of another mesh");
               node.changePolicy(sent.changes(), mayRevive, done);
-            })
+            }))
         .thenApply(copies -> {
           if (!copies.isDurable()) {
             throw Problem.unavailable(

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.Status;
 import repmesh.core.decision.state.State;
 import repmesh.core.status.Condition;
 import repmesh.node.logbook.Logbook;
@@ -59,12 +60,7 @@ final class Surveyor {
       waiting = true;
       askedNanos = System.nanoTime();
       var _ =
-          core.ask(node ->
-                  new Glance(
-                      callRoll(node),
-                      node.status().diskFailure() != null,
-                      node.hasWholeEvidence(),
-                      node.unreadyReason()))
+          core.ask(this::glance)
               .thenAccept(this::take)
               .whenComplete((_, failure) -> {
                 waiting = false;
@@ -128,15 +124,17 @@ final class Surveyor {
     return new CompletableFuture<Boolean>().completeOnTimeout(true, millis, TimeUnit.MILLISECONDS);
   }
 
-  private Roll callRoll(Core node) {
-    Roll roll = Roll.call(node);
+  private Glance glance(Core node) {
+    Status status = node.status();
+    Roll roll = Roll.call(node, status);
     outliers = outliers == null ? Outliers.listeningTo(node) : outliers;
     outliers.advance(
         roll.seats().stream().map(seat -> seat.standing().reporter().number()).toList(),
         !node.isPartial(),
         node.meshMillis());
     outlierReasons = outliers.reasons();
-    return roll;
+    return new Glance(
+        roll, status.diskFailure() != null, node.hasWholeEvidence(), node.unreadyReason());
   }
 
   private void take(Glance glance) {

@@ -6,9 +6,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.gossip.PagePace;
 import repmesh.core.host.Shelf;
 import repmesh.core.log.entry.Prefix;
-import repmesh.core.replication.PagePace;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
 

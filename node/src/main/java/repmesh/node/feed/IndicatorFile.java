@@ -101,7 +101,8 @@ public final class IndicatorFile {
         new Block(Prefix.parse(words[1]), Long.parseLong(words[2]), Long.parseLong(words[3])),
         Long.parseLong(words[4]),
         Boolean.parseBoolean(words[5]),
-        words[5].equals(MAYBE));
+        words[5].equals(MAYBE),
+        null);
   }
 
   private String withChecksum(String text) {

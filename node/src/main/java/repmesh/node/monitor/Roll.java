@@ -1,6 +1,7 @@
 package repmesh.node.monitor;
 
 import java.util.List;
+import repmesh.core.Status;
 import repmesh.core.credibility.Standing;
 import repmesh.node.seam.Core;
 
@@ -39,10 +40,10 @@ public record Roll(String mesh, List<Seat> seats, long newsItems) {
   }
 
   /** On the core's thread. */
-  public static Roll call(Core node) {
+  public static Roll call(Core node, Status status) {
     return new Roll(
         node.directory().roster().charter().name(),
         listed(node).stream().filter(seat -> seat.standing.reporter().isSeated()).toList(),
-        node.status().counts().getOrDefault("news_items", 0L));
+        status.counts().getOrDefault("news_items", 0L));
   }
 }

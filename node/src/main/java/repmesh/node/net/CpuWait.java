@@ -32,6 +32,11 @@ public final class CpuWait {
     readNanos = nowNanos;
   }
 
+  /** Whether the calling thread has usually had to wait for a CPU. */
+  public static boolean hasBeenShort() {
+    return WAITS_PER_REST * new CpuWait().meanWaitNanos() > MOST_REST_NANOS / 4;
+  }
+
   /** It rises at once and falls slowly, since resting hides the shortage that calls for it. */
   public long restNanos(long nowNanos) {
     if (nowNanos - readNanos >= READ_EVERY_NANOS) {

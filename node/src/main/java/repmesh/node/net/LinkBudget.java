@@ -13,8 +13,8 @@ final class LinkBudget {
   /** For sweeps, both ways, and a few fetches. */
   private static final int SPARE_LINKS = 16;
 
-  /** A link to a cellmate, a relay or an author carries a heartbeat in less. */
-  private static final long IDLE_MILLIS = Timing.SPREAD_MILLIS;
+  /** Even a late node beats and sweeps in less, and a handshake costs more than that wait. */
+  private static final long IDLE_MILLIS = Timing.PROMISE_MILLIS;
 
   private LinkBudget() {}
 

@@ -53,7 +53,7 @@ public final class Network implements PeerLinks, AutoCloseable {
   private static final long BEAT_NANOS_PER_SEAT = 120_000;
 
   /** Waiting for the disk takes no CPU time either, so a slice outlasts its time only so far. */
-  private static final int MOST_WAITING_FRAMES = 32;
+  private static final int MOST_WAITING_FRAMES = 1024;
 
   /** What a frame that the core does not get is worth, besides its size. */
   private static final int DROPPED_FRAME_BYTES = 200;
@@ -68,7 +68,7 @@ public final class Network implements PeerLinks, AutoCloseable {
   private final FairQueue otherReaders = new FairQueue();
   private final ArrayDeque<Peer> writers = new ArrayDeque<>();
   private final InetSocketAddress address;
-  private long turnedNanos = System.nanoTime();
+  private long promptEndCpuNanos;
   private long turnDueMillis = Long.MAX_VALUE;
   private long drainedMillis;
 
@@ -239,14 +239,15 @@ public final class Network implements PeerLinks, AutoCloseable {
     traffic.turns++;
     long framesBefore = traffic.messagesIn;
     traffic.bytesInAtLastTurn = traffic.bytesIn;
-    // On a slow machine, reading the sockets must not outrun the reading of what they brought.
+    deliver(Priority.URGENT, urgentReaders, URGENT_FRAMES, SLICE_NANOS);
+    // On a slow machine, reading the sockets and polling must not outrun the reading of frames.
     long promptNanos =
         Math.clamp(
-            System.nanoTime() - turnedNanos,
+            2 * (CPU.getCurrentThreadCpuTime() - promptEndCpuNanos),
             Math.max(SLICE_NANOS, thread.beatNanos()),
             10 * SLICE_NANOS);
-    deliver(Priority.URGENT, urgentReaders, URGENT_FRAMES, SLICE_NANOS);
     deliver(Priority.PROMPT, promptReaders, 0, promptNanos);
+    promptEndCpuNanos = CPU.getCurrentThreadCpuTime();
     if (isDrained()) {
       drainedMillis = thread.uptimeMillis();
     }
@@ -259,7 +260,6 @@ public final class Network implements PeerLinks, AutoCloseable {
             (System.nanoTime() - polledNanos) / Math.max(1, traffic.messagesIn - framesBefore));
     flush();
 
-    turnedNanos = System.nanoTime();
     boolean isLate = thread.uptimeMillis() - turnDueMillis > LATE_MILLIS;
     turnDueMillis = Math.max(dueMillis, thread.uptimeMillis());
     if (!otherReaders.isEmpty()) {
@@ -274,7 +274,7 @@ public final class Network implements PeerLinks, AutoCloseable {
     }
     long nowNanos = System.nanoTime();
     long endNanos = nowNanos + sliceNanos;
-    long cpuEndNanos = CPU.getCurrentThreadCpuTime() + SLICE_NANOS;
+    long cpuEndNanos = CPU.getCurrentThreadCpuTime() + sliceNanos;
     for (int read = 0;
         !readers.isEmpty()
             && (read < leastFrames

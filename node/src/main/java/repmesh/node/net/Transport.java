@@ -14,17 +14,17 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 
 /** Epoll where its native library loads, and NIO elsewhere. */
-final class Transport {
+public final class Transport {
   private Transport() {}
 
-  static EventLoopGroup newThread(String name) {
+  public static EventLoopGroup newThread(String name) {
     return new MultiThreadIoEventLoopGroup(
         1,
         new DefaultThreadFactory(name),
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
-  static SocketChannel newSocket() {
+  public static SocketChannel newSocket() {
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
   }
 

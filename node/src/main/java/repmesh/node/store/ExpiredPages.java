@@ -80,6 +80,11 @@ final class ExpiredPages {
           boolean isDue = number <= lastPage && isBefore(item.content(), order);
           mayGo.merge(number, isDue, Boolean::logicalAnd);
         }));
+    if (mayGo.isEmpty()) {
+      // Only a later page can show its age. It counts as missing, so the next volume is the first.
+      volumes.scrub(volume);
+      return !volume.equals(firstOf(log));
+    }
     long through = mayGo.keySet().stream().takeWhile(mayGo::get).reduce(0L, Math::max);
     // The page that the core has proved may be a later record, in the journal.
     byte[] later = through == 0 ? null : vault.getUnshelved(log, through);
@@ -87,6 +92,7 @@ final class ExpiredPages {
       return false;
     }
     volumes.markExpired(log, through);
+    volumes.deleteBefore(volume);
     if (through < mayGo.lastKey()) {
       eraseThrough(volume, through);
       return false;

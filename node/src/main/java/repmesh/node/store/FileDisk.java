@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Disk;
@@ -23,6 +24,7 @@ import repmesh.core.host.SegmentLog;
 import repmesh.core.host.Shelf;
 import repmesh.core.host.Spool;
 import repmesh.node.logbook.Logbook;
+import repmesh.node.net.CpuWait;
 import repmesh.node.store.WatchedReads.HungException;
 
 /** A node's data folder. It keeps the arrays that it is given, so they must not change. */
@@ -32,6 +34,8 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   /** Each time costs a sync for each log, and a start reads what was spooled since. */
   private static final long SHELVE_MILLIS = 60_000;
+
+  private static final int MOST_SHELVINGS_DUE = 4;
 
   private static final long SCRUB_BYTES_PER_UPKEEP = 5 << 20;
 
@@ -64,6 +68,8 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final AtomicBoolean callbackQueued = new AtomicBoolean();
   private int waiterCount;
   private volatile ExpiredPages.Order expiry = ExpiredPages.Order.NONE;
+
+  private int shelvingsDue;
 
   /** One thread commits. Two do chores, so that a long one does not hold up the others. */
   private final ScheduledExecutorService threads =
@@ -281,7 +287,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   void startChores() {
     every(UPKEEP_MILLIS, () -> doChores(SCRUB_BYTES_PER_UPKEEP));
-    every(SHELVE_MILLIS, this::shelveSpool);
+    every(SHELVE_MILLIS, this::shelveUnlessShortOfCpu);
   }
 
   /** It replays nothing. */
@@ -289,9 +295,24 @@ public final class FileDisk implements Disk, AutoCloseable {
     return spool;
   }
 
+  /** It costs a sync for each log, however few pages that has gained. */
+  private void shelveUnlessShortOfCpu() throws IOException {
+    if (++shelvingsDue >= MOST_SHELVINGS_DUE || !CpuWait.hasBeenShort()) {
+      shelvingsDue = 0;
+      shelveSpool();
+    }
+  }
+
+  /** Where CPU is short it is spread out, or it would take half of the core's for seconds. */
   void shelveSpool() throws IOException {
     if (journal.failure() == null) {
-      upkeep.shelveSpool();
+      var cpuWait = new CpuWait();
+      long lastNanos = System.nanoTime() + MILLISECONDS.toNanos(SHELVE_MILLIS);
+      upkeep.shelveSpool(() -> {
+        if (!threads.isShutdown() && System.nanoTime() < lastNanos) {
+          LockSupport.parkNanos(cpuWait.restNanos(System.nanoTime()));
+        }
+      });
     }
   }
 

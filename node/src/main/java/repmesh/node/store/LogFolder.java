@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
@@ -62,6 +64,14 @@ final class LogFolder {
       }
     }
     return log;
+  }
+
+  /** The volumes that have a file, even one without a page. */
+  NavigableSet<Long> onDisk() throws IOException {
+    List<String> names = StoreFolder.names(path);
+    var volumes = new TreeSet<>(StoreFolder.numbered(names, PART));
+    volumes.addAll(StoreFolder.numbered(names, FULL));
+    return volumes;
   }
 
   /** Throws {@link HungException} while nobody can know which name the volume has. */

@@ -47,8 +47,10 @@ final class SpooledPages {
     return pageOrDrop(record, content);
   }
 
-  /** Moves all that have been put so far, and then lets their segments go. */
-  void shelve() throws IOException {
+  /**
+   * Moves all that have been put so far, and then lets their segments go. It rests after each log.
+   */
+  void shelve(Runnable rest) throws IOException {
     Map<Long, Long> segments = kept.neededSegments();
     journal.awaitDurable();
     var open = new TreeMap<Long, RecordFile>();
@@ -57,6 +59,7 @@ final class SpooledPages {
       for (int log : kept.logs()) {
         try {
           shelve(log, open);
+          rest.run();
         } catch (RecordFile.UnreadableException e) {
           unread = e;
         }

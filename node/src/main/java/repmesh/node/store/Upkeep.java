@@ -66,10 +66,10 @@ final class Upkeep {
     }
   }
 
-  void shelveSpool() throws IOException {
+  void shelveSpool(Runnable rest) throws IOException {
     turn.lock();
     try {
-      spooled.shelve();
+      spooled.shelve(rest);
     } finally {
       turn.unlock();
     }

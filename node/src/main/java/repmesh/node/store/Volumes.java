@@ -5,6 +5,8 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static repmesh.node.crypto.NodeSalt.SALT;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -12,7 +14,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.table.Salt;
@@ -45,7 +46,7 @@ final class Volumes {
   private final KernelPageCache cache;
   private final Path folder;
   private final int volumePages;
-  private final TreeMap<Integer, LogFolder> logs = new TreeMap<>();
+  private final Int2ObjectMap<LogFolder> logs = new Int2ObjectOpenHashMap<>();
   private final SaltedMap<Volume, Places> indexed = new SaltedMap<>(SALT);
 
   /** Those that were passed off as empty, since they could not be opened. */
@@ -215,11 +216,11 @@ final class Volumes {
 
   /** The volume after this one in the order of reporters and numbers, or null. */
   synchronized @Nullable Volume after(Volume volume) {
-    for (var log : logs.tailMap(volume.reporter, true).entrySet()) {
-      long from = log.getKey() == volume.reporter ? volume.number + 1 : 1;
-      long next = log.getValue().present.ceiling(from);
+    for (int log : reporters()) {
+      long from = log == volume.reporter ? volume.number + 1 : 1;
+      long next = log < volume.reporter ? 0 : logOf(log).present.ceiling(from);
       if (next != 0) {
-        return new Volume(log.getKey(), next);
+        return new Volume(log, next);
       }
     }
     return null;
@@ -230,9 +231,12 @@ final class Volumes {
     if (logs.isEmpty()) {
       return new Volume(0, 0);
     }
-    var log = List.copyOf(logs.entrySet()).get(random.nextInt(logs.size()));
-    return new Volume(
-        log.getKey(), random.nextLong(log.getValue().present.floor(Long.MAX_VALUE) + 1));
+    int log = reporters()[random.nextInt(logs.size())];
+    return new Volume(log, random.nextLong(logOf(log).present.floor(Long.MAX_VALUE) + 1));
+  }
+
+  private int[] reporters() {
+    return logs.keySet().intStream().sorted().toArray();
   }
 
   /** Adds pages to one volume, durably. */
@@ -343,6 +347,13 @@ final class Volumes {
       indexed.remove(volume);
     }
     Files.deleteIfExists(path);
+  }
+
+  /** Deletes the files of that log's earlier volumes, in which no page could be read. */
+  void deleteBefore(Volume volume) throws IOException {
+    for (long number : logOf(volume.reporter).onDisk().headSet(volume.number)) {
+      delete(new Volume(volume.reporter, number));
+    }
   }
 
   synchronized Path pathOf(Volume volume) {

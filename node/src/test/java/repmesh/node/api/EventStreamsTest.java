@@ -1,6 +1,8 @@
 package repmesh.node.api;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static repmesh.core.decision.state.State.BLOCK;
@@ -15,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.decision.state.State;
@@ -66,6 +69,44 @@ final class EventStreamsTest {
   }
 
   @Test
+  void aStreamThatTrailsAFreshNodeByMoreThanThePromiseSaysStaleUntilItHasCaughtUp()
+      throws IOException {
+    var nanos = new AtomicLong();
+    var events = new Events(10_000, () -> 1_000, nanos::get);
+    events.conditionChanged(Condition.FRESH);
+    events.freshFor(7_000);
+    try (var feed = new Feed(events)) {
+      RawClient client = feed.subscribe(new Start(0, null));
+      feed.served.onApiThread(() -> {
+        IntStream.range(0, 1_000).forEach(i -> events.changed(prefix(i), NONE, BLOCK));
+        events.changed(prefix(0), BLOCK, NONE);
+        nanos.addAndGet(SECONDS.toNanos(8));
+        events.freshFor(7_000);
+        return true;
+      });
+      assertThat(client.event().data().get("stale").asBoolean()).isTrue();
+      for (int i = 1; i < 1_000; i++) {
+        client.event();
+      }
+      assertThat(client.event().data().get("stale").asBoolean()).isFalse();
+
+      RawClient ofHistory = feed.subscribe(new Start(0, null));
+      assertThat(ofHistory.event().data().get("stale").asBoolean()).isFalse();
+    }
+  }
+
+  @Test
+  void changesThatNobodyAskedForDoNotTakeAStreamsTurn() {
+    var events = new Events(() -> 1_000);
+    IntStream.range(0, 4_000).forEach(i -> events.changed(prefix(i), NONE, WATCH));
+    events.changed(prefix(0), BLOCK, NONE);
+    var streams = new EventStreams(events, Runnable::run, new Budget(0));
+    var answer = (Answer.Streamed) streams.open(Set.of(BLOCK), new Start(0, null));
+
+    assertThat(answer.source().next()).asString(US_ASCII).contains("none");
+  }
+
+  @Test
   void aWholeBurstCanBeReplayed() throws IOException {
     var events = new Events(() -> 1_000);
     for (int i = 0; i < 400_000; i++) {
@@ -113,7 +154,7 @@ final class EventStreamsTest {
 
   @Test
   void anIdThatIsTooOldOrOfAnotherRunCannotBeResumedFrom() {
-    var events = new Events(10, () -> 1_000);
+    var events = new Events(10, () -> 1_000, System::nanoTime);
     IntStream.range(0, 15).forEach(i -> events.changed(prefix(i), NONE, BLOCK));
     assertThat(events.positionOf(events.idOf(5))).hasValue(5);
     assertThat(List.of(events.idOf(4), events.idOf(16), new Events(() -> 1_000).idOf(5), "0", "x"))
@@ -125,7 +166,7 @@ final class EventStreamsTest {
     var events = new Events(() -> 1_000);
     List<Change> state =
         IntStream.range(0, 600)
-            .mapToObj(i -> new Change(prefix(i), NONE, BLOCK, false, false, 0))
+            .mapToObj(i -> new Change(prefix(i), NONE, BLOCK, false, false, 0, null))
             .toList();
     try (var feed = new Feed(events)) {
       events.changed(prefix(0), BLOCK, NONE);
@@ -141,7 +182,7 @@ final class EventStreamsTest {
 
   @Test
   void aReaderThatIsOvertakenIsDroppedRatherThanSkipped() throws IOException {
-    var events = new Events(10, () -> 1_000);
+    var events = new Events(10, () -> 1_000, System::nanoTime);
     try (var feed = new Feed(events)) {
       RawClient client = feed.subscribe(new Start(0, null));
       feed.served.onApiThread(() -> {
@@ -172,7 +213,7 @@ final class EventStreamsTest {
     var answers = new Budget(0);
     answers.take(1);
     var streams = new EventStreams(new Events(() -> 1_000), server, answers);
-    var resend = new Start(0, List.of(new Change(prefix(1), NONE, BLOCK, false, false, 0)));
+    var resend = new Start(0, List.of(new Change(prefix(1), NONE, BLOCK, false, false, 0, null)));
     Route.Handler follow =
         request ->
             completedFuture(

@@ -261,6 +261,11 @@ final class SmallMesh implements AutoCloseable {
         .join();
   }
 
+  /** The seat's core does nothing until {@code release} is complete. */
+  void hangCore(int seat, CompletableFuture<?> release) {
+    Objects.requireNonNull(taps.get(seat)).thread.join().execute(release::join);
+  }
+
   /** Has the seat's disk report this failure, or with null, none. */
   void setDiskFailure(int seat, @Nullable String failure) {
     diskFailures.compute(seat, (_, _) -> failure);

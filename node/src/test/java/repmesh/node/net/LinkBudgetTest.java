@@ -7,16 +7,16 @@ import org.junit.jupiter.api.Test;
 
 /** Each link is the time for which it has been unused. */
 class LinkBudgetTest {
-  private static final List<Long> LINKS = List.of(0L, 9_000L, 750L, 3_000L, 20_000L);
+  private static final List<Long> LINKS = List.of(0L, 19_000L, 4_250L, 11_000L, 20_000L);
 
   @Test
   void theLongestIdleGoFirstAndOnlyBeyondTheBudget() {
     assertThat(LinkBudget.surplus(LINKS, 5, it -> it)).isEmpty();
-    assertThat(LinkBudget.surplus(LINKS, 3, it -> it)).containsExactly(20_000L, 9_000L);
+    assertThat(LinkBudget.surplus(LINKS, 3, it -> it)).containsExactly(20_000L, 19_000L);
   }
 
   @Test
   void aLinkInUseStaysHoweverManyThereAre() {
-    assertThat(LinkBudget.surplus(LINKS, 1, it -> it)).containsExactly(20_000L, 9_000L, 3_000L);
+    assertThat(LinkBudget.surplus(LINKS, 1, it -> it)).containsExactly(20_000L, 19_000L, 11_000L);
   }
 }

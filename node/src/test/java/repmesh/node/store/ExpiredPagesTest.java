@@ -1,5 +1,6 @@
 package repmesh.node.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -14,6 +15,8 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Shelf;
 import repmesh.core.log.PageHeader;
@@ -94,6 +97,28 @@ class ExpiredPagesTest {
 
       assertKeeps(small, 3, 3);
       assertThat(everyByte(small)).doesNotContain(hex(1), hex(2));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVolumeWithNoReadablePageGoesOnceALaterPageHas(boolean isNoticed) throws IOException {
+    try (var small = withPages(folder, new Drive(), 30)) {
+      small.close();
+      Path ruined = small.files("vault/1/1.full").getFirst();
+      Files.write(ruined, "damaged".repeat(100).getBytes(UTF_8));
+      small.start();
+      if (isNoticed) {
+        assertThat(small.disk.vault().get(LOG, 1)).isNull();
+      }
+
+      expire(small, 9_000, 29);
+      assertThat(small.files("vault/1/1.")).hasSize(1);
+      assertThat(small.disk.vault().firstMissing(LOG, 1)).isEqualTo(1);
+      expire(small, 20_000, 29);
+
+      assertKeeps(small, 20, 30);
+      assertThat(small.files("vault/1/1.")).isEmpty();
     }
   }
 

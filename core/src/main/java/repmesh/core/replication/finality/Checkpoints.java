@@ -114,6 +114,7 @@ public final class Checkpoints {
   private long firstTurn = -1;
   private long lastTurn;
   private long repeatDueMillis;
+  private long countDueMillis;
 
   Checkpoints(
       Peers peers,
@@ -192,9 +193,14 @@ public final class Checkpoints {
     turns.headMap(now - OPEN_TURNS, true).clear();
     unjudged.removeIf(this::judge);
     boolean mayAsk = gossip.mayAsk() && asks.isDue(uptimeMillis);
+    boolean mayCount = uptimeMillis >= countDueMillis;
+    if (mayCount) {
+      countDueMillis = uptimeMillis + Timing.choreMillis(membership.inForce().seatCount());
+    }
     turns.forEach((number, turn) -> {
       for (CheckpointTally tally : turn.tallies.values()) {
-        if (tally.count(membership.inForce(), membership.directory(), result)) {
+        if ((mayCount || !isFull(tally))
+            && tally.count(membership.inForce(), membership.directory(), result)) {
           if (isFull(tally)) {
             repeatDueMillis = uptimeMillis + REPEAT_MILLIS;
           }
@@ -341,8 +347,7 @@ public final class Checkpoints {
     marks.sync(() -> {
       if (term == membership.term()) {
         said.add(
-            new Said(
-                endorsement, clock.uptimeMillis() + SAID_MILLIS + gossip.congestedGapMillis()));
+            new Said(endorsement, clock.uptimeMillis() + SAID_MILLIS + gossip.pace().stretched(0)));
         hasUrgentEndorsement |= rows.stream().anyMatch(this::isAwaited);
       }
     });

@@ -1,5 +1,7 @@
 package repmesh.core.replication.finality;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,7 +33,7 @@ public final class Finality {
   private final Marks marks;
   private final Isolation isolation;
   private final Checkpoints checkpoints;
-  private final Map<Integer, Extent> endorsed = new TreeMap<>();
+  private final Int2ObjectMap<Extent> endorsed = new Int2ObjectOpenHashMap<>();
   private final Map<Integer, Long> unproved = new TreeMap<>();
 
   private long term;

@@ -250,17 +250,23 @@ final class Marks {
   void tick() {
     membership.forkers().forEach(this::retreatIfForked);
     long waitMillis = finalVersion > savedVersion ? SAVE_FINAL_MILLIS : SAVE_MILLIS;
-    if (version > savedVersion && (isAwaited || clock.uptimeMillis() - savedMillis >= waitMillis)) {
+    if (version > savedVersion
+        && clock.uptimeMillis() - savedMillis >= (isAwaited ? restMillis() : waitMillis)) {
       save();
     }
   }
 
-  /** Saves at once, but only once a tick, since any peer can ask. */
+  /** Saves at once, but at most once a tick, since any peer can ask. */
   void saveSoon() {
     isAwaited = version > savingVersion;
-    if (isAwaited && clock.uptimeMillis() - savedMillis >= Timing.TICK_MILLIS) {
+    if (isAwaited
+        && clock.uptimeMillis() - savedMillis >= Math.max(Timing.TICK_MILLIS, restMillis())) {
       save();
     }
+  }
+
+  private long restMillis() {
+    return Math.min(SAVE_FINAL_MILLIS, Timing.choreMillis(membership.inForce().seatCount()));
   }
 
   private void retreatIfForked(int log) {

@@ -56,9 +56,10 @@ final class FormerRequestSearch {
     logs = new ArrayDeque<>(requests.logs());
   }
 
-  /** Begins, or asks again what had no answer. */
+  /** Begins, or asks again what had no answer. Only time in which it could search counts. */
   void review(boolean isFresh) {
-    freshMillis += isFresh ? StoredLogs.REVIEW_MILLIS : 0;
+    boolean maySearch = isFresh && !logs.isEmpty() && hasLeft(logs.element());
+    freshMillis += maySearch ? StoredLogs.REVIEW_MILLIS : 0;
     resume();
   }
 

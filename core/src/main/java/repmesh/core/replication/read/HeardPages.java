@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import repmesh.core.host.Machine;
+import repmesh.core.host.Shelf;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
@@ -66,6 +67,9 @@ final class HeardPages {
   }
 
   private boolean isMissing(Page page) {
-    return pages.shelf().firstMissing(page.reporter(), page.number()) == page.number();
+    Shelf shelf = pages.shelf();
+    // The first is the quicker, and nearly always enough.
+    return shelf.ceiling(page.reporter(), page.number()) != page.number()
+        && shelf.firstMissing(page.reporter(), page.number()) == page.number();
   }
 }

@@ -284,7 +284,8 @@ final class PageSearches {
         groups.add(() -> sources.someKeepers(query.log));
       }
       if (query.reach == Reach.ALL || query.reach == Reach.ALL_FROM_NEAREST) {
-        groups.add(() -> sources.others(query.log));
+        groups.add(() ->
+            isRead() && isBefore(expiry.beforeMillis()) ? List.of() : sources.others(query.log));
       }
       ask(1);
     }
@@ -321,7 +322,8 @@ final class PageSearches {
         boolean leads = asked.equals(anchor);
         goDown(peer, asked, proof);
         // The other searches ask few, and a late outcome wants whatever is left.
-        if ((query.reach == Reach.ALL || query.reach == Reach.ALL_FROM_NEAREST) && hasExpired()) {
+        if ((query.reach == Reach.ALL || query.reach == Reach.ALL_FROM_NEAREST)
+            && isBefore(expiry.wantedFromMillis())) {
           finish(List.of());
           return;
         }
@@ -337,7 +339,7 @@ final class PageSearches {
     }
 
     private long patienceMillis() {
-      return query.span.unit() == Span.Unit.ENTRIES
+      return isRead()
           ? PATIENCE_MILLIS
           : Math.clamp(Math.round(2 * answerMillis), PATIENCE_MILLIS, TIMEOUT_MILLIS);
     }
@@ -386,8 +388,7 @@ final class PageSearches {
 
     /** A client's next try goes on from the waypoints. */
     private boolean isAbandoned() {
-      return query.span.unit() == Span.Unit.ENTRIES
-          && clock.uptimeMillis() - beganMillis > LogReads.TIMEOUT_MILLIS;
+      return isRead() && clock.uptimeMillis() - beganMillis > LogReads.TIMEOUT_MILLIS;
     }
 
     private void ask(int count) {
@@ -412,8 +413,14 @@ final class PageSearches {
       }
     }
 
-    private boolean hasExpired() {
-      return lowestShown != null && expiry.coversAllBefore(lowestShown);
+    /** Whether a client waits for it. */
+    private boolean isRead() {
+      return query.span.unit() == Span.Unit.ENTRIES;
+    }
+
+    /** Whether a header has shown the span's first page to be from before that time. */
+    private boolean isBefore(long millis) {
+      return lowestShown != null && expiry.followsOnlyOlder(lowestShown, millis);
     }
 
     private boolean fewAreSilent(IntList witnesses) {
@@ -432,12 +439,8 @@ final class PageSearches {
         return;
       }
       // A new disk has missed what expired under a shorter retention.
-      expiredMillis.values().stream()
-          .sorted(Comparator.reverseOrder())
-          .skip(Math.max(1, sources.liars()))
-          .findFirst()
-          .ifPresent(expiry::reached);
-      if (lowestShown != null && hasExpired()) {
+      expiry.heard(expiredMillis.values());
+      if (lowestShown != null && isBefore(expiry.beforeMillis())) {
         long last = lowestShown.number() - 1;
         done.accept(new Found(found, last, false, false, false, List.of(last), lowestShown));
         return;

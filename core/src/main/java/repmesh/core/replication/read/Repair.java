@@ -317,6 +317,9 @@ final class Repair {
     /** Earlier pages are on this disk, or in their other holders' archives. */
     private long owedFrom;
 
+    /** As the last pass began. If that time goes back, what was passed over is owed again. */
+    private long wantedFromMillis;
+
     /** Later pages that are on the shelf may have come by gossip, and not be synced yet. */
     private long syncedThrough;
 
@@ -373,6 +376,8 @@ final class Repair {
 
     void beginPass() {
       running++;
+      owedFrom = expiry.wantedFromMillis() < wantedFromMillis ? start.page : owedFrom;
+      wantedFromMillis = expiry.wantedFromMillis();
       checkHealth();
       proved.computeIfPresent(start, (_, page) -> Math.min(page, doubtedFrom - 1));
       doubtedFrom = Long.MAX_VALUE;
@@ -529,8 +534,8 @@ final class Repair {
       long expired =
           found.pages().stream()
               .map(StoredPage::page)
-              .takeWhile(
-                  it -> it.stampMillis() < expiry.beforeMillis() && it.number() < settled.number())
+              .takeWhile(it ->
+                  it.stampMillis() < expiry.wantedFromMillis() && it.number() < settled.number())
               .count();
       if (expired > 0) {
         passOver(first, List.of(first + expired - 1));
@@ -554,8 +559,8 @@ final class Repair {
       proceed(last + 1);
     }
 
-    private void lacksKeys(long page) {
-      leaveOut(page, page, false);
+    private void lacksKeys(long page, boolean isExhaustive) {
+      leaveOut(page, page, isExhaustive);
       provedThrough = Math.min(provedThrough, page - 1);
       duty.doubtedFrom = Math.min(duty.doubtedFrom, page);
     }

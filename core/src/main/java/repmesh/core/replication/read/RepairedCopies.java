@@ -31,10 +31,15 @@ final class RepairedCopies {
       Predicate<Page> isGenuine,
       Diagnostics diagnostics) {}
 
+  /** Is told of a page whose keys only silent holders can have. */
+  interface MissingKeys {
+    void accept(long page, boolean isExhaustive);
+  }
+
   private final int log;
   private final Parts parts;
   private final PageStore pages;
-  private final LongConsumer keysMayExist;
+  private final MissingKeys keysMayExist;
 
   /** A liar can give its keys to nobody, page after page. Between these only few are asked. */
   private final Backoff wideSearches;
@@ -45,9 +50,8 @@ final class RepairedCopies {
   /** Pages are acknowledged in order, so none was after one whose keys no holder has. */
   private boolean seeksKeys;
 
-  /** {@code keysMayExist} is told of a page whose keys only silent holders can have. */
   RepairedCopies(
-      int log, Parts parts, boolean keepsKeys, Backoff wideSearches, LongConsumer keysMayExist) {
+      int log, Parts parts, boolean keepsKeys, Backoff wideSearches, MissingKeys keysMayExist) {
     this.seeksKeys = keepsKeys;
     this.wideSearches = wideSearches;
     this.log = log;
@@ -130,7 +134,7 @@ final class RepairedCopies {
           }
           seeksKeys = false;
           if (!found.fewAreSilent()) {
-            keysMayExist.accept(first);
+            keysMayExist.accept(first, found.isExhaustive());
           } else if (isWide) {
             wideSearches.failed(parts.clock.uptimeMillis());
           }

@@ -1,5 +1,7 @@
 package repmesh.core.replication.read;
 
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -39,6 +41,9 @@ import repmesh.core.time.MeshClock;
 public final class StoredLogs {
   static final long REVIEW_MILLIS = 1_000;
 
+  /** A disk that lacked nothing, or in a late mesh any, is gone through at so long a log. */
+  private static final long CHECK_MILLIS_PER_LOG = 5;
+
   private final int self;
   private final Machine machine;
   private final Signatures signatures;
@@ -64,7 +69,7 @@ public final class StoredLogs {
   private final Every reviews = new Every(REVIEW_MILLIS);
 
   /** This node's own log, and those of which it is a holder. */
-  private final Set<Integer> wholeLogs = new TreeSet<>();
+  private final IntSet wholeLogs = new IntLinkedOpenHashSet();
 
   /** Those, and the logs of which it keeps a stretch. */
   private final Set<Integer> heldLogs = new TreeSet<>();
@@ -75,7 +80,14 @@ public final class StoredLogs {
   /** While it is not fresh, a node may miss pages and all word of them. */
   private long unfreshMillis;
 
+  /**
+   * The extents only rise, so a doubt that has ended comes back only with the above, or a new log.
+   */
+  private boolean mayDoubt = true;
+
   private boolean isFetching;
+  private boolean lackedNothing;
+  private long checkDueMillis;
 
   public StoredLogs(
       Machine machine,
@@ -98,7 +110,7 @@ public final class StoredLogs {
     this.replication = replication;
     this.isFresh = isFresh;
     sources = new Sources(peers, membership, gossip, clock, machine.random());
-    expiry = new Expiry(machine, membership, finality);
+    expiry = new Expiry(machine, membership, clock, finality);
     searches =
         new PageSearches(
             peers,
@@ -176,21 +188,38 @@ public final class StoredLogs {
     }
   }
 
-  /** Entries from before this time are no longer kept. 0 if none has expired. */
+  /** Entries from before this time may be gone. 0 if none has expired. */
   public long expiredBeforeMillis() {
-    return expiry.beforeMillis();
+    return expiry.latestMillis();
   }
 
-  /** Lets expire what the roster no longer keeps at that time, unless it is needed. */
-  public void reviewExpiry(long certifiedMillis, long neededFromMillis) {
-    expiry.review(certifiedMillis, neededFromMillis, repair::lastToExpire);
+  /** For each tick. Lets expire what the roster no longer keeps, unless it is needed. */
+  public void expire(long neededFromMillis) {
+    expiry.tick(isFresh.getAsBoolean(), neededFromMillis, repair::lastToExpire);
+  }
+
+  /** Throws {@code RefusedException} if entries of that time may have expired at other nodes. */
+  public void requireKeptSince(long millis) {
+    expiry.requireKeptSince(millis);
+  }
+
+  /** Asks the seats what has expired, if this node cannot know. Answers once. */
+  public void learnExpiry(Runnable done) {
+    if (!expiry.hasMissedRoster()) {
+      done.run();
+      return;
+    }
+    // Nobody has that page, so every seat answers with its time of expiry.
+    Span none = Span.pages(PageHeader.LIMIT - 1, PageHeader.LIMIT - 1);
+    var query = new PageSearches.Query(self, Head.NONE, none, PageSearches.Reach.ALL, _ -> false);
+    searches.find(query, _ -> done.run());
   }
 
   public RepairStatus repairStatus() {
     var left = new TreeSet<>(repair.lacking());
     left.addAll(doubted());
-    wholeLogs.stream().filter(log -> !missedEnds.knows(log)).forEach(left::add);
-    wholeLogs.stream().filter(this::awaitsHandover).forEach(left::add);
+    wholeLogs.intStream().filter(log -> !missedEnds.knows(log)).forEach(left::add);
+    wholeLogs.intStream().filter(this::awaitsHandover).forEach(left::add);
     boolean isSound = isFresh.getAsBoolean() && machine.disk().failure() == null;
     var shortOfCopies = new TreeSet<>(repair.givenUp());
     // A wipe takes a guest's invitation. Its log is left to repair, but nobody can name it yet.
@@ -244,15 +273,14 @@ public final class StoredLogs {
     Reporter own = membership.directory().get(self);
     // A seat fetches what it will hold, since the old seats may leave as soon as it counts.
     Holders holders = membership.directory().holders();
+    Roster coming =
+        own.waiting()
+            ? membership.newest().roster().at(Math.max(own.countsFromMillis(), lastDateMillis()))
+            : membership.successors();
     Holders next =
-        new Directory(
-                own.waiting()
-                    ? membership
-                        .newest()
-                        .roster()
-                        .at(Math.max(own.countsFromMillis(), lastDateMillis()))
-                    : membership.successors())
-            .holders();
+        coming.equals(membership.directory().roster()) ? holders : new Directory(coming).holders();
+    checkDueMillis = 0;
+    mayDoubt = true;
     wholeLogs.clear();
     for (Reporter author : membership.directory().reporters()) {
       if (author.number() == self
@@ -341,6 +369,7 @@ public final class StoredLogs {
     long uptimeMillis = machine.clock().uptimeMillis();
     if (!isFresh.getAsBoolean()) {
       unfreshMillis = uptimeMillis;
+      mayDoubt = true;
       missedEnds.forget();
     } else {
       wholeLogs.forEach(missedEnds::seek);
@@ -359,8 +388,8 @@ public final class StoredLogs {
     suspected.addAll(relearning.lagging());
     suspected.addAll(awaited);
     // A checkpoint usually ends the doubt sooner, and asks nobody.
-    if (uptimeMillis - unfreshMillis >= Timing.PROMISE_MILLIS) {
-      suspected.addAll(doubted());
+    if (mayDoubt && uptimeMillis - unfreshMillis >= Timing.PROMISE_MILLIS) {
+      mayDoubt = suspected.addAll(doubted());
     }
     catchUp.tick(suspected, heldLogs);
     polls.tick();
@@ -376,8 +405,10 @@ public final class StoredLogs {
 
   /** The logs that may have gone on while this node was away. */
   private List<Integer> doubted() {
-    return wholeLogs.stream()
+    return wholeLogs
+        .intStream()
         .filter(log -> catchUp.extent(log).uptimeMillis() < unfreshMillis - Timing.SPREAD_MILLIS)
+        .boxed()
         .toList();
   }
 
@@ -433,21 +464,32 @@ public final class StoredLogs {
     soughtInVain.forEach(replication.wanted()::close);
     soughtInVain.clear();
     splitLogs.review();
+    long uptimeMillis = machine.clock().uptimeMillis();
+    if (!(lackedNothing || sources.mayBeCongested()) || uptimeMillis >= checkDueMillis) {
+      checkDueMillis = uptimeMillis + CHECK_MILLIS_PER_LOG * wholeLogs.size();
+      checkDisk();
+    }
+    formerRequests.review(isFresh.getAsBoolean());
+    relearning.review(uptimeMillis);
+  }
+
+  private void checkDisk() {
     var stretches = new ArrayList<KeptPages.Stretch>();
-    wholeLogs.forEach(log -> stretches.add(new KeptPages.Stretch(log, 1, PageHeader.LIMIT - 1)));
+    wholeLogs.forEach(
+        (int log) -> stretches.add(new KeptPages.Stretch(log, 1, PageHeader.LIMIT - 1)));
     replication.kept().stream().filter(it -> !wholeLogs.contains(it.log())).forEach(stretches::add);
     heldLogs.clear();
     stretches.forEach(stretch -> heldLogs.add(stretch.log()));
     repair.keep(stretches, sources.mayBeCongested() && !isFresh.getAsBoolean());
-    formerRequests.review(isFresh.getAsBoolean());
+    List<Integer> lacking = repair.lacking();
+    lackedNothing = lacking.isEmpty() && finality.isReady();
     // A log that is only being checked, or whose newest pages are on their way, is held.
     isFetching =
         !finality.isReady()
-            || repair.lacking().stream()
-                .filter(wholeLogs::contains)
+            || lacking.stream()
+                .filter(this::holdsWhole)
                 .anyMatch(log ->
                     pages.shelf().firstMissing(log, 1)
                         <= Math.max(finality.settledPages(log), missedEnds.of(log)));
-    relearning.review(machine.clock().uptimeMillis());
   }
 }

@@ -92,7 +92,7 @@ final class WitnessAudit {
         back /= 2) {
       StoredPage drawn = pages.get(self, settled + 1 - back);
       if (drawn != null
-          && drawn.page().stampMillis() >= expiry.beforeMillis()
+          && drawn.page().stampMillis() >= expiry.latestMillis()
           && last.page().stampMillis() - drawn.page().stampMillis() < KeyRetention.MILLIS) {
         return drawn.page();
       }

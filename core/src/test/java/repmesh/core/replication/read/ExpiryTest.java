@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.credibility.LateOutcome;
 import repmesh.core.decision.state.State;
+import repmesh.core.evidence.Stance;
 import repmesh.core.log.LogRetention;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
@@ -125,7 +128,7 @@ class ExpiryTest {
 
   @Test
   void aSeatThatWasAwayForAWeekWaitsForNothingThatHasExpired() {
-    keepFor("2");
+    keepFor(BRIEF);
     TestNode away = holders.getLast();
     away.kill();
     write(mesh, 0, 11, 20);
@@ -140,7 +143,7 @@ class ExpiryTest {
     away.start();
     assertRepaired();
     assertThat(synced(away, 0)).doesNotContainAnyElementsOf(verdicts(11, 20));
-    mesh.run(MINUTE);
+    mesh.run(3 * MINUTE);
     assertHold(21, 22);
     assertExpiredThrough(20);
   }
@@ -224,10 +227,142 @@ class ExpiryTest {
     away.start();
     for (int tick = 0; tick < 300; tick++) {
       mesh.run(100);
-      assertThatThrownBy(() -> away.core().requireKeptSince(oldMillis))
-          .isInstanceOf(RefusedException.class);
+      assertRefuses(away, oldMillis);
     }
-    away.core().requireKeptSince(mesh.nowMillis() - MINUTE);
+    requireKeptSince(away, mesh.nowMillis() - MINUTE);
+  }
+
+  @Test
+  void aSeatThatMissedAWholeRetentionTakesNoOutcomeForItsTime() {
+    long oldMillis = mesh.nowMillis();
+    mesh.run(EXPIRY_MILLIS);
+    TestNode away = holders.getLast();
+    away.kill();
+    keepFor(BRIEF);
+    mesh.run(MINUTE);
+    keepFor("forever");
+    assertThat(synced(holders.getFirst(), 0)).isEqualTo(verdicts(10, 10));
+
+    away.start();
+    assertRefuses(away, oldMillis);
+    mesh.run(MINUTE);
+    away.kill();
+    away.start();
+    for (int tick = 0; tick < 300; tick++) {
+      mesh.run(100);
+      assertRefuses(away, oldMillis);
+      away.core().learnExpiry(() -> {});
+    }
+    requireKeptSince(away, mesh.nowMillis() - MINUTE);
+  }
+
+  @Test
+  void aSeatThatMissedARosterTakesOutcomesOnceItHasAskedTheOthers() {
+    TestNode away = holders.getLast();
+    away.kill();
+    keepFor("30");
+    mesh.run(MINUTE);
+    away.start();
+    assertRepaired();
+
+    assertRefuses(away, TestMesh.START_MILLIS);
+    away.core().learnExpiry(() -> {});
+    mesh.run(1_000);
+    requireKeptSince(away, TestMesh.START_MILLIS);
+  }
+
+  @Test
+  void aWrongDateOnEveryClockDeletesNothingAtOldSeatsOrNewOnes() {
+    keepFor("30");
+    mesh.nodes().forEach(TestNode::kill);
+    mesh.nodes().forEach(node -> node.stepClock(900 * DAY));
+    mesh.nodes().forEach(TestNode::start);
+    mesh.run(25 * MINUTE);
+    assertHold(1, 10);
+
+    for (TestNode node : mesh.nodes()) {
+      replaceMachine(node);
+    }
+    mesh.run(25 * MINUTE);
+    assertHold(1, 10);
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 10));
+  }
+
+  @Test
+  void aNewSeatDeletesLateButKnowsWhatTheOthersHaveDeleted() {
+    keepFor("0.02");
+    long oldMillis = mesh.nowMillis();
+    mesh.run(20 * MINUTE);
+    TestNode fresh = holders.getLast();
+    replaceMachine(fresh);
+    mesh.run(12 * MINUTE);
+
+    assertThat(synced(holders.getFirst(), 0)).isEqualTo(verdicts(10, 10));
+    assertThat(synced(fresh, 0)).isEqualTo(verdicts(1, 10));
+    assertThat(fresh.core().expiredBeforeMillis()).isGreaterThan(oldMillis);
+    assertRefuses(fresh, oldMillis);
+    mesh.run(20 * MINUTE);
+    assertHold(10, 10);
+  }
+
+  @Test
+  void theTimeThatANodeHasRunAddsUpAcrossRestartsAndWipes() {
+    keepFor("0.02");
+    mesh.run(15 * MINUTE);
+    restartAll(7 * DAY);
+    wipe(holders.getLast());
+    mesh.run(12 * MINUTE);
+    assertHold(1, 10);
+
+    mesh.run(5 * MINUTE);
+    assertHold(10, 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatARetentionThatIsTakenBackHasNotDeletedIsRepaired(boolean isWipedMeanwhile) {
+    mesh.run(EXPIRY_MILLIS);
+    change(it -> it.set(Map.of(LogRetention.SETTING, List.of(BRIEF))), 12_000);
+    if (isWipedMeanwhile) {
+      wipe(holders.getLast());
+      assertRepaired();
+      assertThat(synced(holders.getLast(), 0)).isEqualTo(verdicts(10, 10));
+    }
+    keepFor("forever");
+    assertThat(mesh.nodes()).allMatch(node -> node.core().expiredBeforeMillis() > 0);
+    assertRepaired();
+    assertHold(1, 10);
+
+    for (TestNode node : mesh.nodes()) {
+      wipe(node);
+      assertRepaired();
+    }
+    assertHold(1, 10);
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 10));
+  }
+
+  @Test
+  void aSnapshotFromBeforeAnExpiryRepeatsNoNumber() {
+    TestNode author = mesh.node(0);
+    var data = author.data().backup();
+    var besideKey = author.besideKey().backup();
+    write(mesh, 0, 11, 20);
+    keepFor(BRIEF);
+    mesh.run(EXPIRY_MILLIS);
+    assertHold(20, 20);
+
+    author.cutPower();
+    author.data().restore(data);
+    author.besideKey().restore(besideKey);
+    author.start();
+    for (int post = 0; post < 12; post++) {
+      List<Outcome> answer = author.post("late", verdict(21));
+      mesh.run(10_000);
+      assertThat(answer)
+          .hasSize(1)
+          .noneMatch(it -> it instanceof Outcome.Acknowledged logged && logged.firstSeq() != 21);
+    }
+    assertThat(read(mesh, 3, 0, 20, 1, false)).isEqualTo(entries(20, 20));
   }
 
   @Test
@@ -355,10 +490,14 @@ class ExpiryTest {
   }
 
   private SignedRoster change(UnaryOperator<Roster> edit) {
+    return change(edit, 20_000);
+  }
+
+  private SignedRoster change(UnaryOperator<Roster> edit, long runMillis) {
     TestNode node = mesh.node(1);
     SignedRoster next = TestMesh.sign(edit.apply(node.core().roster().roster()));
     node.core().enrol(next, _ -> {});
-    mesh.run(20_000);
+    mesh.run(runMillis);
     return next;
   }
 
@@ -367,6 +506,27 @@ class ExpiryTest {
     mesh.run(afterMillis);
     mesh.nodes().forEach(TestNode::start);
     mesh.awaitAll(MINUTE, node -> node.core().unreadyReason() == null);
+  }
+
+  /** It loses its data, and all that it has counted or heard of an expiry. */
+  private void replaceMachine(TestNode node) {
+    node.kill();
+    var files = node.besideKey().backup();
+    files.values().keySet().removeIf(name -> name.contains("expired-before"));
+    node.besideKey().restore(files);
+    node.data().wipe();
+    node.start();
+    assertRepaired();
+  }
+
+  private static void assertRefuses(TestNode node, long fromMillis) {
+    assertThatThrownBy(() -> requireKeptSince(node, fromMillis))
+        .isInstanceOf(RefusedException.class);
+  }
+
+  private static void requireKeptSince(TestNode node, long millis) {
+    var outcome = new LateOutcome(verdict(1).prefix(), Stance.ATTACK, millis, millis, millis, true);
+    node.core().requireVerdictsFor(List.of(outcome));
   }
 
   private void assertHold(int first, int last) {

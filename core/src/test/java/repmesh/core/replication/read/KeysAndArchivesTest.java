@@ -53,6 +53,31 @@ class KeysAndArchivesTest {
   }
 
   @Test
+  void itStopsWaitingForKeysWhenItWouldStopWaitingForPagesAndTakesThemIfTheyCome() {
+    TestMesh mesh = TestMesh.ready(30, 1);
+    List<TestNode> witnesses = Reads.witnesses(mesh, 0).stream().map(mesh::node).toList();
+    write(mesh, 0, 1, 2);
+    mesh.run(1_000);
+    List<TestNode> silent = witnesses.subList(0, 4);
+    silent.forEach(TestNode::kill);
+    for (TestNode node : mesh.running()) {
+      var disk = new PageStore(node.data());
+      StoredPage first = disk.get(0, 1);
+      if (first != null) {
+        disk.put(new StoredPage(first.page(), List.of()));
+      }
+    }
+    TestNode wiped = witnesses.getLast();
+    wipe(wiped);
+
+    mesh.await(60_000, () -> isRepaired(wiped));
+    assertThat(wiped.core().status().repair().shortOfCopies()).contains(0);
+
+    silent.getFirst().start();
+    mesh.await(60_000, () -> new PageStore(wiped.data()).getWhole(0, 1) != null);
+  }
+
+  @Test
   void aRetryIsAnsweredThoughItsPageIsArchived() {
     TestMesh mesh = withTwentyPages();
     mesh.node(0).data().archive(0, 8);

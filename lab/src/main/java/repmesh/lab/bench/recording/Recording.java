@@ -42,6 +42,12 @@ public record Recording(
         course.time());
   }
 
+  /** The same, with the late requests of sensors that no driver played. */
+  public Recording withSetbacks(List<Setback> more) {
+    List<Setback> all = Stream.concat(setbacks.stream(), more.stream()).toList();
+    return with(views, blocksWhenFresh, all, opinions, course.time());
+  }
+
   /** The same, but for the parts that grow with the run. */
   public Recording with(
       List<View> views,

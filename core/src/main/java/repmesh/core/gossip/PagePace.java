@@ -1,4 +1,4 @@
-package repmesh.core.replication;
+package repmesh.core.gossip;
 
 import java.util.function.LongSupplier;
 import repmesh.core.host.Timing;
@@ -25,10 +25,18 @@ public final class PagePace {
     setMillis = gapMillis;
   }
 
+  public long setMillis() {
+    return setMillis;
+  }
+
   /** A heartbeat waits for longer than a page, or each long gap would cost two signatures. */
   public long heartbeatMillis() {
-    return Math.max(Timing.HEARTBEAT_MILLIS, stretched(0) + Timing.TICK_MILLIS)
-        - Timing.TICK_MILLIS / 2;
+    return Timing.HEARTBEAT_MILLIS + stretchMillis() - Timing.TICK_MILLIS / 2;
+  }
+
+  /** How much further apart than usual heartbeats are. */
+  long stretchMillis() {
+    return Math.max(0, stretched(0) + Timing.TICK_MILLIS - Timing.HEARTBEAT_MILLIS);
   }
 
   /** The usual gap, or else the one that is set, unless the mesh is late. */
@@ -36,7 +44,7 @@ public final class PagePace {
     return Math.max(setMillis > 0 ? setMillis : usualMillis, congestedMillis.getAsLong());
   }
 
-  long pageMillis(Allowance allowance) {
+  public long pageMillis(Allowance allowance) {
     return Math.max(allowance.leastGapMillis(), stretched(allowance.pageGapMillis()));
   }
 }
