@@ -150,7 +150,6 @@ Folders:
 **Enforcers**
 
 - [Blackholes in BIRD, with no orphans](bird.md)
-- [FlowSpec, several neighbours, and categories](flowspec.md)
 - [Getting a block into nftables](nftables.md)
 - [Leases, restarts and caps](enforcing.md)
 - [Sparing the mesh's own addresses](sparing-the-mesh.md)
@@ -302,6 +301,10 @@ Folders:
 **Rosters**
 
 - [Taking logs over from an earlier roster](taking-over-logs.md): *replaced by [seal-and-handover](seal-and-handover.md)*
+
+**Enforcers**
+
+- [FlowSpec, several neighbours, and categories](flowspec.md): *rejected*
 
 ## The first two cores, which are deleted
 

@@ -1,6 +1,8 @@
 # FlowSpec, several neighbours, and categories
 
-*Status: stands. Subject: enforcers.*
+*Status: rejected. Subject: enforcers.*
+
+Not in the product: no rule was ever shown to drop a packet. The code is in `9e85bbb9`, and the next commit takes it out.
 
 ## The problem
 

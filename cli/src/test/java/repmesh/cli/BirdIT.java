@@ -15,8 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import repmesh.core.log.entry.Prefix;
 import repmesh.lab.cluster.Namespace;
-import repmesh.node.config.Neighbour;
-import repmesh.node.enforce.device.BgpSpeaker;
+import repmesh.node.config.Enforcing;
+import repmesh.node.enforce.device.Bird;
 
 /** Debian's BIRD, with the guide's config, and real packets. */
 @ExtendWith(OwnNetwork.class)
@@ -206,7 +206,7 @@ class BirdIT {
   @Test
   void aRouteOutlivesOneSessionButNotTheNext() throws IOException {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1179);
-    var node = BgpSpeaker.ofBlackholes(new Neighbour(address, 64_666), 3_600_000);
+    var node = new Bird(new Enforcing.ToBird(address, 64_666), 3_600_000);
     List<String> blocks = List.of("198.51.100.0/24", "203.0.113.0/24");
     try (var bird =
         new Daemon("bird -f -c config -s control", KERNEL + Daemon.documented("bird"))) {

@@ -34,17 +34,9 @@ final class Daemon implements AutoCloseable {
     assumeTrue(Files.isDirectory(ROOT), "skipped: run scripts/fetch-daemons first");
   }
 
-  static void assumeUnpacked(String program) {
-    assumeTrue(Files.exists(ROOT.resolve(program)), "skipped: run scripts/fetch-daemons again");
-  }
-
   /** The first block of that language in the guide, so that what it shows is what is tested. */
   static String documented(String language) throws IOException {
-    return documented("enforcing.md", language);
-  }
-
-  static String documented(String page, String language) throws IOException {
-    List<String> lines = Files.readAllLines(Path.of("../docs", page));
+    List<String> lines = Files.readAllLines(Path.of("../docs/enforcing.md"));
     return lines.stream()
         .dropWhile(line -> !line.equals("```" + language))
         .skip(1)

@@ -77,13 +77,6 @@ final class Edge implements AutoCloseable {
     }
   }
 
-  void accuse(int seat, String category, double confidence, String prefix) {
-    String verdict =
-        "[{\"prefix\":\"%s\",\"stance\":\"attack\",\"category\":\"%s\",\"confidence\":%s}]"
-            .formatted(prefix, category, confidence);
-    assertThat(sensor(seat).post("/v1/verdicts", verdict, null).status()).isEqualTo(200);
-  }
-
   /** All the other seats accuse them faintly. Returns once the node itself watches them. */
   void watch(String... prefixes) {
     for (int seat = 0; seat < 5; seat++) {

@@ -68,8 +68,7 @@ class HashTablesTest {
           "its keys are the operator's: settings, a log's columns, and requests with a token",
           """
           node.StartCheck node.config.Enforcing node.config.ConfigFields node.config.Tokens
-          node.enforce.AllowlistFile node.enforce.device.Bouncers node.enforce.device.BgpSpeaker
-          sensor.read.TableHeader
+          node.enforce.AllowlistFile node.enforce.device.Bouncers sensor.read.TableHeader
           """,
           "its keys are boxed numbers, which the JDK keeps in a tree if they collide",
           """

@@ -126,7 +126,6 @@ public final class Node implements AutoCloseable {
               verifier,
               announcer);
       Core core = onCore(() -> newCore(parts, tap));
-      runOnCore(core::countCategories);
       var whereabouts = Whereabouts.of(config.peerListen());
       runOnCore(() -> checkPlace(whereabouts, core));
       rosterCopy.keep(onCore(core::roster));
@@ -135,7 +134,6 @@ public final class Node implements AutoCloseable {
       events.takeDoubtsFrom(core::isInDoubt);
       events.countAsBegun(core::isBlockOfThisRun);
       events.takeQuorumsFrom(core::awaitsCertificate);
-      events.takeCategoriesFrom(core::categoryOf);
       stops.push(history::close);
       enforcement.start(core);
       var sensors =

@@ -220,12 +220,11 @@ public final class BlocksCommand implements Callable<Integer> {
   private static String list(JsonNode blocks, long total, String noun) {
     var lines = new StringJoiner(System.lineSeparator());
     Instant now = Instant.now();
-    var table = new Table("PREFIX", "CATEGORY", "SINCE", "UNTIL", "", "");
+    var table = new Table("PREFIX", "SINCE", "UNTIL", "", "");
     for (JsonNode block : blocks) {
       JsonNode until = block.required("until");
       table.row(
           block.required("prefix").asString(),
-          block.path("category").asString("-"),
           Show.time(block.required("since")),
           Show.until(block),
           until.isNull() ? "" : Show.fromNow(until, now),

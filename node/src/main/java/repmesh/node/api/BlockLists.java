@@ -71,8 +71,7 @@ final class BlockLists implements DecisionWalks.Visitor {
                     state == State.BLOCK || isQuorum
                         ? Optional.of(!isQuorum && node.isCertified(prefix))
                         : Optional.empty(),
-                    node.isInDoubt(prefix),
-                    node.categoryOf(prefix, state)));
+                    node.isInDoubt(prefix)));
           }
         });
   }

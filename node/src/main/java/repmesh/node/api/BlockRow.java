@@ -2,11 +2,8 @@ package repmesh.node.api;
 
 import java.time.Instant;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.Block;
-import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Prefix;
-import repmesh.node.http.Json;
 import tools.jackson.core.JsonGenerator;
 
 /** A block as it is listed. Only a pooled one can have a certificate. */
@@ -15,12 +12,11 @@ record BlockRow(
     long sinceMillis,
     long untilMillis,
     Optional<Boolean> certified,
-    boolean inDoubt,
-    @Nullable Category category) {
+    boolean inDoubt) {
   BlockRow cutTo(Prefix piece) {
     return piece.equals(prefix)
         ? this
-        : new BlockRow(piece, sinceMillis, untilMillis, certified, inDoubt, category);
+        : new BlockRow(piece, sinceMillis, untilMillis, certified, inDoubt);
   }
 
   /** The one row for two blocks of the same prefix that both hold now. */
@@ -30,8 +26,7 @@ record BlockRow(
         Math.min(sinceMillis, other.sinceMillis),
         Math.max(untilMillis, other.untilMillis),
         certified.orElse(false) ? certified : other.certified,
-        inDoubt && other.inDoubt,
-        category != null ? category : other.category);
+        inDoubt && other.inDoubt);
   }
 
   Block block() {
@@ -43,9 +38,6 @@ record BlockRow(
     out.writeStringProperty("since", Instant.ofEpochMilli(sinceMillis).toString());
     out.writeStringProperty("until", PolicyRoutes.time(untilMillis));
     certified.ifPresent(is -> out.writeBooleanProperty("certified", is));
-    if (category != null) {
-      out.writeStringProperty("category", Json.word(category));
-    }
     if (inDoubt) {
       out.writeBooleanProperty("stale", true);
     }

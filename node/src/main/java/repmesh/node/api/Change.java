@@ -1,9 +1,7 @@
 package repmesh.node.api;
 
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.State;
-import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Prefix;
 
 /**
@@ -12,13 +10,7 @@ import repmesh.core.log.entry.Prefix;
  * @param awaitsCertificate the new state is local, and rests on a quorum
  */
 record Change(
-    Prefix prefix,
-    State from,
-    State to,
-    boolean awaitsCertificate,
-    boolean stale,
-    long atMillis,
-    @Nullable Category category) {
+    Prefix prefix, State from, State to, boolean awaitsCertificate, boolean stale, long atMillis) {
   boolean entersOrLeaves(Set<State> states) {
     return states.contains(from) || states.contains(to);
   }

@@ -3,7 +3,6 @@ package repmesh.node.api;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.State;
-import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Prefix;
 
 /**
@@ -13,7 +12,6 @@ import repmesh.core.log.entry.Prefix;
 final class ChangeRing {
   private static final int SEGMENT = 1_024;
   private static final State[] STATES = State.values();
-  private static final Category[] CATEGORIES = Category.values();
 
   /** Added to an IPv6 prefix's length, so that one byte also tells the family. */
   private static final int V6_OFFSET = 64;
@@ -22,7 +20,6 @@ final class ChangeRing {
   private static final int STALE_BIT = 1 << 9;
   private static final int FROM_SHIFT = 10;
   private static final int TO_SHIFT = 14;
-  private static final int CATEGORY_SHIFT = 18;
 
   private final int capacity;
   private final @Nullable Segment[] segments;
@@ -71,8 +68,7 @@ final class ChangeRing {
             | (change.awaitsCertificate() ? AWAITS_BIT : 0)
             | (change.stale() ? STALE_BIT : 0)
             | change.from().ordinal() << FROM_SHIFT
-            | change.to().ordinal() << TO_SHIFT
-            | (change.category() == null ? 0 : change.category().ordinal() + 1) << CATEGORY_SHIFT;
+            | change.to().ordinal() << TO_SHIFT;
   }
 
   Change get(long number) {
@@ -85,10 +81,9 @@ final class ChangeRing {
     return new Change(
         new Prefix(isV6, segment.high[slot % SEGMENT], low, isV6 ? length - V6_OFFSET : length),
         STATES[(shape >> FROM_SHIFT) & 15],
-        STATES[(shape >> TO_SHIFT) & 15],
+        STATES[shape >> TO_SHIFT],
         (shape & AWAITS_BIT) != 0,
         (shape & STALE_BIT) != 0,
-        segment.atMillis[slot % SEGMENT],
-        shape >> CATEGORY_SHIFT == 0 ? null : CATEGORIES[(shape >> CATEGORY_SHIFT) - 1]);
+        segment.atMillis[slot % SEGMENT]);
   }
 }

@@ -15,7 +15,6 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.Decision;
 import repmesh.core.decision.state.State;
-import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.status.Condition;
 import repmesh.node.http.Answer;
@@ -52,11 +51,7 @@ final class DecisionRoutes {
   private record Marked<T>(T value, boolean stale) {}
 
   private record Tallied(
-      Decision decision,
-      boolean partial,
-      boolean inDoubt,
-      Optional<Boolean> certified,
-      @Nullable Category category) {
+      Decision decision, boolean partial, boolean inDoubt, Optional<Boolean> certified) {
     static Tallied of(Prefix prefix, Core node) {
       Decision decision = node.decide(prefix);
       boolean isBlock = decision.state() == State.BLOCK;
@@ -65,8 +60,9 @@ final class DecisionRoutes {
           decision,
           node.isPartial(),
           node.isInDoubt(prefix),
-          isBlock || isQuorum ? Optional.of(isBlock && node.isCertified(prefix)) : Optional.empty(),
-          node.categoryOf(prefix, decision.state()));
+          isBlock || isQuorum
+              ? Optional.of(isBlock && node.isCertified(prefix))
+              : Optional.empty());
     }
   }
 
@@ -280,8 +276,5 @@ final class DecisionRoutes {
     out.writeBooleanProperty("partial", tallied.partial);
     out.writeBooleanProperty("stale", stale || tallied.inDoubt);
     tallied.certified.ifPresent(certified -> out.writeBooleanProperty("certified", certified));
-    if (tallied.category != null) {
-      out.writeStringProperty("category", Json.word(tallied.category));
-    }
   }
 }

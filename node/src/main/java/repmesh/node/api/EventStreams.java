@@ -240,9 +240,6 @@ final class EventStreams {
     text.append("\",\"state\":\"").append(Json.word(change.to()));
     text.append("\",\"stale\":").append(change.stale() || staleNow);
     text.append(change.awaitsCertificate() ? ",\"certified\":false" : "");
-    if (change.category() != null) {
-      text.append(",\"category\":\"").append(Json.word(change.category())).append('"');
-    }
     text.append(",\"time\":\"").append(Json.time(change.atMillis())).append("\"}\n\n");
   }
 }

@@ -7,12 +7,10 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.State;
-import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.status.Condition;
 
@@ -48,7 +46,6 @@ public final class Events {
   private Predicate<Prefix> isInDoubt = _ -> false;
   private Predicate<Prefix> isNewBlock = _ -> true;
   private Predicate<Prefix> awaitsCertificate = _ -> false;
-  private BiFunction<Prefix, State, @Nullable Category> categoryOf = (_, _) -> null;
 
   /** The node's state, and how many prefixes are in each, at one moment. */
   record Census(
@@ -80,9 +77,7 @@ public final class Events {
   public synchronized void changed(Prefix prefix, State from, State to) {
     boolean stale = condition == Condition.STALE || isInDoubt.test(prefix);
     boolean isQuorum = to == State.LOCAL && awaitsCertificate.test(prefix);
-    var change =
-        new Change(
-            prefix, from, to, isQuorum, stale, clock.getAsLong(), categoryOf.apply(prefix, to));
+    var change = new Change(prefix, from, to, isQuorum, stale, clock.getAsLong());
     ring.add(change);
     prefixesByState[from.ordinal()]--;
     prefixesByState[to.ordinal()]++;
@@ -113,11 +108,6 @@ public final class Events {
   /** A local state that rests on a quorum is told as such. The test runs on the core's thread. */
   public synchronized void takeQuorumsFrom(Predicate<Prefix> test) {
     awaitsCertificate = test;
-  }
-
-  public synchronized void takeCategoriesFrom(
-      BiFunction<Prefix, State, @Nullable Category> source) {
-    categoryOf = source;
   }
 
   public synchronized void conditionChanged(Condition condition) {

@@ -283,7 +283,7 @@ final class FeedRoutes {
                 into.beginWalk(nowMillis);
                 found
                     .pieces(State.BLOCK)
-                    .forEach(piece -> into.see(piece.block(), piece.inDoubt(), piece.category()));
+                    .forEach(piece -> into.see(piece.block(), piece.inDoubt()));
                 into.endWalk();
                 file.save();
                 return into;

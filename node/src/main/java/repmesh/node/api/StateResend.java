@@ -66,15 +66,7 @@ final class StateResend implements DecisionWalks.Visitor {
       Moment then = Objects.requireNonNull(start);
       boolean stale = then.stale || node.isInDoubt(prefix);
       boolean isQuorum = state == State.LOCAL && node.awaitsCertificate(prefix);
-      resend.add(
-          new Change(
-              prefix,
-              State.NONE,
-              state,
-              isQuorum,
-              stale,
-              then.meshMillis,
-              node.categoryOf(prefix, state)));
+      resend.add(new Change(prefix, State.NONE, state, isQuorum, stale, then.meshMillis));
     }
   }
 }

@@ -1,5 +1,7 @@
 package repmesh.node.config;
 
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,9 +37,7 @@ public record Enforcing(
               Limiting.KEYS.stream(),
               EarlyTable.KEYS.stream(),
               keys("nftables", "table"),
-              keys("bird", Neighbour.KEYS.toArray(String[]::new)),
-              keys("flowspec", Neighbour.KEYS.toArray(String[]::new)),
-              Stream.of("enforce.flowspec.limit_bytes"),
+              keys("bird", "address", "as"),
               keys("crowdsec", "keys", "range_keys", "address_keys", "shared_keys", "lone_keys"),
               keys("list", "file", "line", "reload"))
           .flatMap(keys -> keys)
@@ -49,10 +49,7 @@ public record Enforcing(
   private static final long MOST_LEASE_SECONDS = 7 * 86_400;
 
   private static final int BIRD_PORT = 1179;
-  private static final int FLOWSPEC_PORT = 1180;
-
-  /** A megabit a second. */
-  private static final int USUAL_LIMIT_BYTES = 125_000;
+  private static final long PRIVATE_AS = 64_666;
 
   /** One enforcer. {@code cap} is the most prefixes that its device gets, or {@link #NO_CAP}. */
   public record Plan(String name, boolean shadow, Set<State> states, int cap, Target target) {}
@@ -62,10 +59,7 @@ public record Enforcing(
 
   public record ToNftables(String table) implements Target {}
 
-  public record ToBird(Neighbour neighbour) implements Target {}
-
-  /** {@code limitBytes}: what a limited prefix may send in a second. */
-  public record ToFlowSpec(Neighbour neighbour, int limitBytes) implements Target {}
+  public record ToBird(InetSocketAddress address, long as) implements Target {}
 
   /**
    * A bouncer with one of {@code addressKeys} is given each range as its addresses. With one of
@@ -119,19 +113,16 @@ public record Enforcing(
 
     // Drops packets here, 5 ms after a block at p99 with 400,000 loaded, for 0.06 core. Turn it on
     // where this machine is the firewall; it needs CAP_NET_ADMIN. journal/nftables.md.
-    plan(in, "nftables", key -> List.of(nftables(in, key)), plans);
+    plan(in, "nftables", key -> nftables(in, key), plans);
     // Gives a router a blackhole route in 32 to 165 ms from the verdict, among 400,000. Turn it on
     // where BIRD routes the traffic. journal/bird.md.
     plan(in, "bird", key -> bird(in, key), plans);
-    // Gives routers rules by source, which can also limit. Turn it on where they take FlowSpec,
-    // with a cap that fits their hardware. journal/flowspec.md.
-    plan(in, "flowspec", key -> flowSpec(in, key), plans);
     // Serves CrowdSec's bouncers; a first pull of 400,000 took 0.6 and 0.9 s. Turn it on where
     // bouncers are deployed. journal/enforcing.md.
-    plan(in, "crowdsec", key -> List.of(bouncers(in, key)), plans);
+    plan(in, "crowdsec", key -> bouncers(in, key), plans);
     // Feeds any device that reads a file; through BIRD a block took 378 to 712 ms, among 400,000.
     // Turn it on where no other enforcer fits. journal/bird.md.
-    plan(in, "list", key -> List.of(list(in, key, folder)), plans);
+    plan(in, "list", key -> list(in, key, folder), plans);
     String lease = "enforce.lease_seconds";
     // Keeps out an attacker that returns when its block ends. Off, since the node then blocks
     // beyond what a quorum bears out. Turn it on where the same prefixes come back. The gain was
@@ -148,7 +139,7 @@ public record Enforcing(
   }
 
   private static void plan(
-      ConfigFields in, String name, Function<String, List<Target>> read, List<Plan> on) {
+      ConfigFields in, String name, Function<String, Target> read, List<Plan> on) {
     String table = "enforce." + name + ".";
     if (KEYS.stream().noneMatch(key -> key.startsWith(table) && in.has(key))) {
       return;
@@ -158,9 +149,8 @@ public record Enforcing(
         List.of("enforce", "shadow", "off").contains(mode),
         table + "mode",
         () -> "must be \"enforce\", \"shadow\" or \"off\"");
-    List<Target> targets = read.apply(table);
-    Target target = targets.getFirst();
-    boolean canLimit = !(target instanceof ToBird || target instanceof ToList);
+    Target target = read.apply(table);
+    boolean canLimit = target instanceof ToNftables || target instanceof ToBouncers;
     Set<State> states =
         in.has(table + "states")
             ? Set.copyOf(in.texts(table + "states", Enforcing::state))
@@ -178,11 +168,7 @@ public record Enforcing(
           !(target instanceof ToBouncers bouncers && bouncers.allKeys().isEmpty()),
           table + "keys",
           () -> "needs a key for each bouncer; try: openssl rand -hex 16");
-      // Each neighbour is an enforcer of its own, so that a dead one holds up no other.
-      for (int i = 0; i < targets.size(); i++) {
-        String each = i == 0 ? name : name + "-" + (i + 1);
-        on.add(new Plan(each, mode.equals("shadow"), states, (int) cap, targets.get(i)));
-      }
+      on.add(new Plan(name, mode.equals("shadow"), states, (int) cap, target));
     }
   }
 
@@ -195,16 +181,13 @@ public record Enforcing(
     return new ToNftables(name);
   }
 
-  private static List<Target> bird(ConfigFields in, String table) {
-    return Neighbour.read(in, table, BIRD_PORT).stream().<Target>map(ToBird::new).toList();
-  }
-
-  private static List<Target> flowSpec(ConfigFields in, String table) {
-    String key = table + "limit_bytes";
-    int limitBytes = in.has(key) ? (int) in.whole(key, 1, 1_000_000_000) : USUAL_LIMIT_BYTES;
-    return Neighbour.read(in, table, FLOWSPEC_PORT).stream()
-        .<Target>map(neighbour -> new ToFlowSpec(neighbour, limitBytes))
-        .toList();
+  private static Target bird(ConfigFields in, String table) {
+    return new ToBird(
+        Config.address(
+            in,
+            table + "address",
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), BIRD_PORT)),
+        in.has(table + "as") ? in.whole(table + "as", 1, 0xffff_fffeL) : PRIVATE_AS);
   }
 
   private static Target bouncers(ConfigFields in, String table) {

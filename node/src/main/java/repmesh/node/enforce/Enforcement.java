@@ -21,7 +21,7 @@ import repmesh.node.config.Config;
 import repmesh.node.config.Enforcing;
 import repmesh.node.config.Limiting;
 import repmesh.node.config.SideFile;
-import repmesh.node.enforce.device.BgpSpeaker;
+import repmesh.node.enforce.device.Bird;
 import repmesh.node.enforce.device.BouncerLimits;
 import repmesh.node.enforce.device.BouncerStarts;
 import repmesh.node.enforce.device.Bouncers;
@@ -80,9 +80,8 @@ public final class Enforcement implements AutoCloseable {
     long leaseMillis = config.enforcing().leaseMillis();
     long limitLeaseMillis = Math.min(leaseMillis, LIMIT_LEASE_MILLIS);
     for (Enforcing.Plan plan : config.enforcing().plans()) {
-      Device blocker = device(plan.target(), leaseMillis, config);
-      blockers.add(add(plan, blocker, leaseMillis, config));
-      if (plan.states().contains(State.LIMIT) && !blocker.blocksAndLimits()) {
+      blockers.add(add(plan, device(plan.target(), leaseMillis, config), leaseMillis, config));
+      if (plan.states().contains(State.LIMIT)) {
         var ofLimits =
             new Enforcing.Plan(
                 plan.name() + "-limit", plan.shadow(), plan.states(), plan.cap(), plan.target());
@@ -99,7 +98,6 @@ public final class Enforcement implements AutoCloseable {
         .thenRunAsync(this::tellWhetherToWait, coreThread)
         .join();
     allowlist.follow(this::allow);
-    enforcers.forEach(enforcer -> enforcer.takeCategoriesFrom(core::categoryOf));
     enforcers.forEach(Enforcer::start);
   }
 
@@ -181,11 +179,8 @@ public final class Enforcement implements AutoCloseable {
 
   /** How many prefixes the device of that name is to limit. */
   public int limitedBy(String name) {
-    return blockers.stream()
-        .filter(one -> one.name().equals(name))
-        .flatMap(this::withLimiter)
-        .mapToInt(Enforcer::limited)
-        .sum();
+    Enforcer limiter = limiters.get(name);
+    return limiter == null ? 0 : limiter.health().prefixes();
   }
 
   /** Why an allowed network may still be dropped, in a sentence for each such enforcer. */
@@ -326,17 +321,15 @@ public final class Enforcement implements AutoCloseable {
             new BouncerLimits(crowdsec, leaseMillis, limiting, Objects.requireNonNull(bouncers));
         yield bouncerLimits.device();
       }
-      case Enforcing.ToBird _, Enforcing.ToFlowSpec _, Enforcing.ToList _ ->
-          throw new IllegalArgumentException("this device has no limiter of its own");
+      case Enforcing.ToBird _, Enforcing.ToList _ ->
+          throw new IllegalArgumentException("this device can only block");
     };
   }
 
   private Device device(Enforcing.Target target, long leaseMillis, Config config) {
     return switch (target) {
       case Enforcing.ToNftables nftables -> new Nftables(nftables.table(), leaseMillis, true);
-      case Enforcing.ToBird bird -> BgpSpeaker.ofBlackholes(bird.neighbour(), leaseMillis);
-      case Enforcing.ToFlowSpec rules ->
-          BgpSpeaker.ofFlowSpec(rules.neighbour(), rules.limitBytes(), leaseMillis);
+      case Enforcing.ToBird bird -> new Bird(bird, leaseMillis);
       case Enforcing.ToList list -> new CidrList(list);
       case Enforcing.ToBouncers crowdsec -> {
         var starts = BouncerStarts.keptIn(SideFile.beside(config.keyFile(), "bouncers"));

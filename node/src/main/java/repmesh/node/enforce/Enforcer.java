@@ -4,12 +4,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.Allowlist;
 import repmesh.core.decision.state.State;
-import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedMap;
 import repmesh.node.config.Enforcing;
@@ -39,7 +37,7 @@ final class Enforcer {
   private static final long IDLE = Long.MAX_VALUE;
 
   private final Enforcing.Plan plan;
-  private final Device device;
+  private final boolean limits;
   private final Mailbox mailbox = new Mailbox();
   private final Selection selection;
   private final DeviceReconciler reconciler;
@@ -53,7 +51,6 @@ final class Enforcer {
   private final Map<Prefix, State> waiting = new SaltedMap<>(NodeSalt.SALT);
   private volatile @Nullable String reasonToWait;
   private volatile boolean sure;
-  private volatile int limited;
   private volatile Health health;
   private volatile long busySinceMillis = IDLE;
 
@@ -72,13 +69,12 @@ final class Enforcer {
     List<Prefix> leftovers =
         Stream.concat(legacy.held().stream(), legacy.lifted().stream()).toList();
     this.plan = plan;
-    this.device = device;
+    this.limits = device.limits();
     this.ledger = ledger;
     this.hasLedger = !legacy.isMissing();
     this.lapseAtMillis = Uptime.millis() + leftMillis;
     this.sureAtMillis = plan.shadow() ? lapseAtMillis : Uptime.millis() + leaseMillis;
-    this.selection =
-        new Selection(plan.cap(), legacy.held(), legacy.origins(), device.blocksAndLimits());
+    this.selection = new Selection(plan.cap(), legacy.held(), legacy.origins());
     ledger.takeOriginsFrom(selection::originOf);
     this.reconciler =
         new DeviceReconciler(
@@ -94,22 +90,12 @@ final class Enforcer {
     this.thread = Thread.ofPlatform().daemon().name("enforce-" + plan.name()).unstarted(this::run);
   }
 
-  /** Call it before {@link #start()}. */
-  void takeCategoriesFrom(BiFunction<Prefix, State, @Nullable Category> source) {
-    device.takeLabelsFrom(piece -> selection.labelOf(piece, source));
-  }
-
   void start() {
     thread.start();
   }
 
   String name() {
     return plan.name();
-  }
-
-  /** How many of its prefixes are limits. */
-  int limited() {
-    return device.limits() ? health.prefixes() : limited;
   }
 
   Health health() {
@@ -228,15 +214,14 @@ final class Enforcer {
   }
 
   /**
-   * Most devices either limit or block. A deny is the operators' own word, so all that block get
-   * it. What is limited or early is also watched, and stays with a device that takes every watch.
+   * A device either limits or blocks. A deny is the operators' own word, so all that block get it.
+   * What is limited or early is also watched, and stays with a device that takes every watch.
    */
   private State chosen(State state) {
-    if (device.limits()) {
+    if (limits) {
       return state == State.LIMIT ? state : State.NONE;
     }
-    if (state == State.DENIED
-        || ((state != State.LIMIT || device.blocksAndLimits()) && plan.states().contains(state))) {
+    if (state == State.DENIED || (state != State.LIMIT && plan.states().contains(state))) {
       return state;
     }
     return state == State.LIMIT || state == State.EARLY ? chosen(State.WATCH) : State.NONE;
@@ -275,7 +260,6 @@ final class Enforcer {
       waiting.remove(prefix);
     }
     selection.decide(prefix, state);
-    device.decided(prefix);
     if (weigher != null) {
       weigher.decided(prefix, state);
     }
@@ -298,7 +282,6 @@ final class Enforcer {
     }
     long weighAtMillis = weigher == null ? Long.MAX_VALUE : weigher.poll(nowMillis);
     long supplyAtMillis = reconciler.poll(sure, nowMillis);
-    limited = device.limited();
     String problem = reconciler.problem(nowMillis);
     health = measure(problem == null && !waiting.isEmpty() ? reasonToWait : problem);
     return Math.min(weighAtMillis, supplyAtMillis);
@@ -313,7 +296,7 @@ final class Enforcer {
     return new Health(
         plan.name(),
         plan.shadow(),
-        Math.max(0, selection.pieces().size() - limited),
+        selection.pieces().size(),
         selection.leftOut(),
         problem,
         reconciler.failures());

@@ -30,9 +30,7 @@ final class MeshAddresses {
     }
     for (Enforcing.Plan plan : config.enforcing().plans()) {
       if (plan.target() instanceof Enforcing.ToBird bird) {
-        add(bird.neighbour().address(), "this node's router (enforce.bird.address)");
-      } else if (plan.target() instanceof Enforcing.ToFlowSpec rules) {
-        add(rules.neighbour().address(), "this node's router (enforce.flowspec.address)");
+        add(bird.address(), "this node's router (enforce.bird.address)");
       }
     }
   }

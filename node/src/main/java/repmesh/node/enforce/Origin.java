@@ -10,9 +10,6 @@ enum Origin {
   /** The node's own decision, which it finds again only once it has all its evidence. */
   OWN,
 
-  /**
-   * No block by itself. It is a route of the router's within a block, which the entry hides, so
-   * that it cannot be found again. At a device that both blocks and limits, it is a limit.
-   */
+  /** A route of the router's within a block. The entry hides it, so it cannot be found again. */
   ROUTE
 }

@@ -10,19 +10,16 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.Allowlist;
 import repmesh.core.decision.state.State;
-import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedMap;
 import repmesh.core.table.SaltedSet;
 import repmesh.node.config.Enforcing;
-import repmesh.node.enforce.device.EntryLabel;
 
 /**
  * What one device is to hold: the prefixes in the chosen states and those inherited from the last
@@ -31,7 +28,6 @@ import repmesh.node.enforce.device.EntryLabel;
  */
 final class Selection {
   private final @Nullable Cap cap;
-  private final boolean blocksAndLimits;
   private final Map<Prefix, State> decided = new SaltedMap<>(SALT);
   private Map<Prefix, State> inherited = new SaltedMap<>(SALT);
 
@@ -61,14 +57,8 @@ final class Selection {
     this(capacity, held, Map.of());
   }
 
-  Selection(int capacity, Collection<Prefix> held, Map<Prefix, Origin> origins) {
-    this(capacity, held, origins, false);
-  }
-
   /** The first difference is taken against {@code held}. What has no origin is pooled. */
-  Selection(
-      int capacity, Collection<Prefix> held, Map<Prefix, Origin> origins, boolean blocksAndLimits) {
-    this.blocksAndLimits = blocksAndLimits;
+  Selection(int capacity, Collection<Prefix> held, Map<Prefix, Origin> origins) {
     var entries = new Cap.Entries(pieces::size, this::countLacking, this::count);
     this.cap = capacity == Enforcing.NO_CAP ? null : new Cap(capacity, entries);
     flipped.addAll(held);
@@ -76,13 +66,7 @@ final class Selection {
       switch (origins.getOrDefault(piece, Origin.POOLED)) {
         case POOLED -> inherited.put(piece, State.BLOCK);
         case OWN -> inherited.put(piece, State.EARLY);
-        case ROUTE -> {
-          if (blocksAndLimits) {
-            inherited.put(piece, State.LIMIT);
-          } else {
-            routes.add(piece);
-          }
-        }
+        case ROUTE -> routes.add(piece);
       }
     }
     inherited.keySet().forEach(prefix -> rerank(prefix, State.NONE));
@@ -116,20 +100,9 @@ final class Selection {
     if (routes.contains(piece) && !knows(piece) && !allowlist.isPiece(piece)) {
       return Origin.ROUTE;
     }
-    return holdersOf(piece).findFirst().map(it -> originOf(stateOf(it))).orElse(Origin.POOLED);
-  }
-
-  /** A router applies only its narrowest rule, so a limit within a block must be a block too. */
-  EntryLabel labelOf(Prefix piece, BiFunction<Prefix, State, @Nullable Category> categoryOf) {
-    Prefix strongest = piece;
-    State state = stateOf(piece);
-    for (Prefix around = piece.wider(); around.isReportable(); around = around.wider()) {
-      if (stateOf(around).compareTo(state) > 0) {
-        strongest = around;
-        state = stateOf(around);
-      }
-    }
-    return new EntryLabel(state, categoryOf.apply(strongest, state));
+    return holdersOf(piece).limit(1).anyMatch(holder -> isOwn(stateOf(holder)))
+        ? Origin.OWN
+        : Origin.POOLED;
   }
 
   /** The pieces whose origin may have changed since the last call. */
@@ -230,13 +203,6 @@ final class Selection {
     return state.compareTo(former) > 0 ? state : former;
   }
 
-  private Origin originOf(State state) {
-    if (blocksAndLimits && state == State.LIMIT) {
-      return Origin.ROUTE;
-    }
-    return isOwn(state) ? Origin.OWN : Origin.POOLED;
-  }
-
   private static boolean isOwn(State state) {
     return state != State.BLOCK && state != State.DENIED;
   }
@@ -275,7 +241,7 @@ final class Selection {
     }
     if (now == State.NONE) {
       routesWithin(prefix).filter(route -> !isHeld(route)).toList().forEach(routes::remove);
-    } else if (before != State.NONE && originOf(before) != originOf(now)) {
+    } else if (before != State.NONE && isOwn(before) != isOwn(now)) {
       ofNewOrigin.addAll(allowlist.subtractFrom(prefix));
     }
   }

@@ -8,10 +8,8 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.decision.state.Block;
-import repmesh.core.log.entry.Category;
 
 /**
  * The newest version of what a feed says of one block.
@@ -19,15 +17,8 @@ import repmesh.core.log.entry.Category;
  * @param addedMicros when this node published it. No two have the same
  * @param hasEnded whether the block has run out, been lifted, or been allowed
  * @param inDoubt whether it may have, as when its lift waits for silent seats
- * @param category null if unknown. It is not saved, so a start publishes it anew
  */
-public record Indicator(
-    UUID id,
-    Block block,
-    long addedMicros,
-    boolean hasEnded,
-    boolean inDoubt,
-    @Nullable Category category) {
+public record Indicator(UUID id, Block block, long addedMicros, boolean hasEnded, boolean inDoubt) {
   private static final DateTimeFormatter MICROS =
       new DateTimeFormatterBuilder().appendInstant(6).toFormatter(Locale.ROOT);
 

@@ -101,8 +101,7 @@ public final class IndicatorFile {
         new Block(Prefix.parse(words[1]), Long.parseLong(words[2]), Long.parseLong(words[3])),
         Long.parseLong(words[4]),
         Boolean.parseBoolean(words[5]),
-        words[5].equals(MAYBE),
-        null);
+        words[5].equals(MAYBE));
   }
 
   private String withChecksum(String text) {

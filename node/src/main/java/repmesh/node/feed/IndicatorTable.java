@@ -10,10 +10,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.decision.state.Block;
-import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedMap;
 import repmesh.node.crypto.NodeSalt;
@@ -47,7 +45,7 @@ public final class IndicatorTable {
   }
 
   /** A block that goes on keeps its indicator and its start, which a restart may date otherwise. */
-  public void see(Block block, boolean inDoubt, @Nullable Category category) {
+  public void see(Block block, boolean inDoubt) {
     Live known = live.get(block.prefix());
     Indicator next = known == null ? null : known.indicator;
     if (next == null
@@ -56,13 +54,11 @@ public final class IndicatorTable {
       if (next != null) {
         end(next);
       }
-      next = publish(freshId(block), block, false, inDoubt, category);
-    } else if (block.untilMillis() != next.block().untilMillis()
-        || inDoubt != next.inDoubt()
-        || category != next.category()) {
+      next = publish(freshId(block), block, false, inDoubt);
+    } else if (block.untilMillis() != next.block().untilMillis() || inDoubt != next.inDoubt()) {
       byAdded.remove(next.addedMicros());
       var renewed = new Block(block.prefix(), next.block().sinceMillis(), block.untilMillis());
-      next = publish(next.id(), renewed, false, inDoubt, category);
+      next = publish(next.id(), renewed, false, inDoubt);
     }
     live.put(block.prefix(), new Live(next, walk));
   }
@@ -123,14 +119,13 @@ public final class IndicatorTable {
 
   private void end(Indicator indicator) {
     byAdded.remove(indicator.addedMicros());
-    ended.add(publish(indicator.id(), indicator.block(), true, false, indicator.category()));
+    ended.add(publish(indicator.id(), indicator.block(), true, false));
     endedIds.add(indicator.id());
   }
 
-  private Indicator publish(
-      UUID id, Block block, boolean hasEnded, boolean inDoubt, @Nullable Category category) {
+  private Indicator publish(UUID id, Block block, boolean hasEnded, boolean inDoubt) {
     lastMicros = Math.max(lastMicros + 1, 1_000 * block.sinceMillis());
-    var indicator = new Indicator(id, block, lastMicros, hasEnded, inDoubt, category);
+    var indicator = new Indicator(id, block, lastMicros, hasEnded, inDoubt);
     byAdded.put(lastMicros, indicator);
     return indicator;
   }

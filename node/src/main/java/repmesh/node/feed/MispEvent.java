@@ -45,12 +45,7 @@ public record MispEvent(Roster roster, long nowMillis) {
         (indicator.inDoubt() ? "Stale: it may be over, or end later. " : "")
             + "A quorum accused it. Blocked until "
             + Json.time(indicator.block().untilMillis()));
-    if (indicator.category() != null) {
-      out.writeArrayPropertyStart("Tag").writeStartObject();
-      out.writeStringProperty(
-          "name", "repmesh:category=\"" + Json.word(indicator.category()) + '"');
-      out.writeEndObject().writeEndArray();
-    }
+
     out.writeStringProperty("timestamp", Long.toString(indicator.addedMicros() / 1_000_000));
     out.writeBooleanProperty("to_ids", !indicator.hasEnded());
     out.writeBooleanProperty("deleted", indicator.hasEnded());

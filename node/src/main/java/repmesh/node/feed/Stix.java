@@ -33,15 +33,8 @@ public final class Stix {
     out.writeStringProperty("valid_from", Json.time(block.sinceMillis()));
     out.writeStringProperty("valid_until", Json.time(block.untilMillis()));
     out.writeBooleanProperty("revoked", indicator.hasEnded());
-    if (indicator.inDoubt() || indicator.category() != null) {
-      out.writeArrayPropertyStart("labels");
-      if (indicator.inDoubt()) {
-        out.writeString("stale");
-      }
-      if (indicator.category() != null) {
-        out.writeString(Json.word(indicator.category()));
-      }
-      out.writeEndArray();
+    if (indicator.inDoubt()) {
+      out.writeArrayPropertyStart("labels").writeString("stale").writeEndArray();
     }
   }
 

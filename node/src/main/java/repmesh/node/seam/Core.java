@@ -2,7 +2,6 @@ package repmesh.node.seam;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -27,7 +26,6 @@ import repmesh.core.explain.Question;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Page;
 import repmesh.core.log.Sections;
-import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.outcome.LateOutcomes;
@@ -48,7 +46,6 @@ import repmesh.core.roster.Rules;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.status.Condition;
 import repmesh.core.status.HostHealth;
-import repmesh.node.category.Categories;
 
 /** The rules of one node, as the rest of it sees them. Only the core's thread may call. */
 public final class Core {
@@ -62,9 +59,7 @@ public final class Core {
   private final Runnable serving;
   private final BiConsumer<List<Prefix>, List<SparedAddress>> allowed;
   private final BiPredicate<List<Entry>, Consumer<Outcome>> intercepts;
-  private volatile @Nullable Categories categories;
   private List<SparedAddress> spared = List.of();
-  private BiConsumer<Page, List<Entry>> pageListener = (_, _) -> {};
 
   /** Over a core that its caller feeds and polls, as the simulator does. */
   public Core(MeshCore core) {
@@ -90,18 +85,6 @@ public final class Core {
     this.intercepts = intercepts;
   }
 
-  /** Call it once, before the start. Until then no prefix has a category. */
-  public void countCategories() {
-    var counted =
-        new Categories(
-            status().self().number(),
-            rules.rules().spanMillis(),
-            this::standings,
-            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-    categories = counted;
-    onPage((page, entries) -> counted.heard(page.reporter(), entries));
-  }
-
   /** From now on it hears its peers, and does what is due. */
   public void start() {
     serving.run();
@@ -115,7 +98,6 @@ public final class Core {
   /** Logs the entries, whole or not at all. Answers once, within 5 s. */
   public void post(List<Entry> entries, @Nullable String idempotencyKey, Consumer<Outcome> done) {
     if (!intercepts.test(entries, done)) {
-      Optional.ofNullable(categories).ifPresent(it -> it.posted(entries));
       long confidence = entries.stream().mapToLong(Entry::confidence).sum();
       boolean isAdmitted =
           budget.admits(
@@ -224,15 +206,6 @@ public final class Core {
   /** Whether the node has found a quorum on the prefix that no certificate bears out. */
   public boolean awaitsCertificate(Prefix prefix) {
     return core.decisions().awaitsCertificate(prefix);
-  }
-
-  /** What exactly this prefix, in that state, is accused of. Null if unknown. For any thread. */
-  public @Nullable Category categoryOf(Prefix prefix, State state) {
-    Categories counted = categories;
-    return switch (state) {
-      case LIMIT, PAUSED, EARLY, LOCAL, BLOCK -> counted == null ? null : counted.of(prefix);
-      case NONE, WATCH, ALLOWED, DENIED -> null;
-    };
   }
 
   /** Whether a pooled block has a certificate yet. */
@@ -402,8 +375,7 @@ public final class Core {
 
   /** For monitoring: it hears each page that is new here, and must change nothing. */
   public void onPage(BiConsumer<Page, List<Entry>> listener) {
-    pageListener = pageListener.andThen(listener);
-    core.onPage(pageListener);
+    core.onPage(listener);
   }
 
   public long meshMillis() {

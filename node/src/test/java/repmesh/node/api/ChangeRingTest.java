@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import repmesh.core.decision.state.State;
-import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Prefix;
 
 final class ChangeRingTest {
@@ -25,8 +24,7 @@ final class ChangeRingTest {
                 state(random),
                 random.nextBoolean(),
                 random.nextBoolean(),
-                random.nextLong(),
-                i % 8 == 7 ? null : Category.values()[i % 8]));
+                random.nextLong()));
         ring.add(plain.getLast());
       }
       int oldest = Math.max(0, plain.size() - capacity);

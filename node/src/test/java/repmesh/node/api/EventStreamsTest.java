@@ -166,7 +166,7 @@ final class EventStreamsTest {
     var events = new Events(() -> 1_000);
     List<Change> state =
         IntStream.range(0, 600)
-            .mapToObj(i -> new Change(prefix(i), NONE, BLOCK, false, false, 0, null))
+            .mapToObj(i -> new Change(prefix(i), NONE, BLOCK, false, false, 0))
             .toList();
     try (var feed = new Feed(events)) {
       events.changed(prefix(0), BLOCK, NONE);
@@ -213,7 +213,7 @@ final class EventStreamsTest {
     var answers = new Budget(0);
     answers.take(1);
     var streams = new EventStreams(new Events(() -> 1_000), server, answers);
-    var resend = new Start(0, List.of(new Change(prefix(1), NONE, BLOCK, false, false, 0, null)));
+    var resend = new Start(0, List.of(new Change(prefix(1), NONE, BLOCK, false, false, 0)));
     Route.Handler follow =
         request ->
             completedFuture(

@@ -54,10 +54,6 @@ final class FeedRoutesTest {
               .formatted(client.read("/v1/misp/manifest.json").propertyNames().toArray());
       assertThat(client.read(event).at("/Event/Attribute").findValuesAsString("value"))
           .containsExactlyInAnyOrder("192.0.2.7", "2001:db8::/32");
-      assertThat(client.read(event).at("/Event/Attribute/0/Tag/0/name").asString())
-          .isEqualTo("repmesh:category=\"scan\"");
-      assertThat(client.read("/v1/blocks").findValuesAsString("category"))
-          .containsExactly("scan", "scan");
       assertThat(reason(client))
           .isEqualTo(
               "A quorum accused it: 30.0% support from 1 site, against a threshold of 21.0%.");
@@ -97,7 +93,7 @@ final class FeedRoutesTest {
       CheckedClient client = mesh.client(0);
       mesh.say("attack", PREFIXES.subList(0, 1), 1, 2);
       Served.await("an indicator", () -> client.read(OBJECTS).has("objects"));
-      assertThat(client.read(OBJECTS).at("/objects/0/labels").toString()).isEqualTo("[\"scan\"]");
+      assertThat(client.read(OBJECTS).at("/objects/0").has("labels")).isFalse();
 
       mesh.stop(5);
       mesh.stop(6);
@@ -125,7 +121,7 @@ final class FeedRoutesTest {
   void aFilterOfManyWordsCostsNoMoreForEachIndicator(@TempDir Path folder) throws IOException {
     var table = new IndicatorTable(Hash.NONE);
     IntStream.range(0, 100_000)
-        .forEach(i -> table.see(new Block(Prefix.v4(i << 8, 24), 1, 2), false, null));
+        .forEach(i -> table.see(new Block(Prefix.v4(i << 8, 24), 1, 2), false));
     String words =
         IntStream.range(0, 500_000).mapToObj(i -> "a" + i).collect(Collectors.joining(","));
     var request =

@@ -17,7 +17,6 @@ import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Roster;
 import repmesh.node.config.Enforcing;
-import repmesh.node.config.Neighbour;
 import repmesh.node.config.RosterFile;
 import repmesh.node.crypto.Ed25519;
 import repmesh.testing.Loopback;
@@ -33,7 +32,7 @@ final class SparedAddressesTest {
 
   @BeforeEach
   void start(@TempDir Path folder) throws IOException {
-    var bird = new Enforcing.ToBird(new Neighbour(new InetSocketAddress(ROUTER, 1), 64_666));
+    var bird = new Enforcing.ToBird(new InetSocketAddress(ROUTER, 1), 64_666);
     var states = Set.of(State.BLOCK, State.LOCAL);
     var plans =
         List.of(

@@ -49,27 +49,6 @@ class ConfigTest {
         .hasMessageContaining(problem);
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          address=[]                                | 1 to 8 different addresses
-          address=["10.0.0.1:179","10.0.0.1:179"]   | 1 to 8 different addresses
-          password=["a","b"]                        | one for each address
-          password=grün                             | printable ASCII
-          communities=64512:1                       | written like ddos=64512:102
-          communities=["flood=64512:1"]             | before the = is one of all, denied
-          communities=["ddos=65536:1"]              | at most 65535
-          communities=["ddos=1:1:4294967296"]       | at most 4294967295
-          limit_bytes=0                             | whole number from 1
-          """)
-  void aBadSettingOfANeighbourSaysWhatIsWanted(String setting, String problem) {
-    List<String> settings = List.of("enforce.flowspec.mode=enforce", "enforce.flowspec." + setting);
-    assertThatThrownBy(() -> example().override(settings).check(folder))
-        .hasMessageContainingAll("enforce.flowspec.", problem);
-  }
-
   @Test
   void theExampleShowsEveryKeyWithItsTrueDefault() throws IOException {
     String uncommented = Files.readString(EXAMPLE).replaceAll("(?m)^# (\\w+ = )", "$1");

@@ -37,7 +37,7 @@ final class IndicatorTableTest {
         .matches(it -> !it.id().equals(first) && !it.hasEnded());
 
     table.beginWalk(TimeUnit.DAYS.toMillis(3));
-    table.see(renewed, false, null);
+    table.see(renewed, false);
     table.endWalk();
     assertThat(table.after(0)).hasSize(1);
   }
@@ -77,7 +77,7 @@ final class IndicatorTableTest {
 
   private List<Indicator> news(Block... blocks) {
     table.beginWalk(2_000);
-    List.of(blocks).forEach(block -> table.see(block, false, null));
+    List.of(blocks).forEach(block -> table.see(block, false));
     table.endWalk();
     List<Indicator> news = List.copyOf(table.after(seenMicros));
     news.forEach(it -> seenMicros = it.addedMicros());

@@ -3,16 +3,13 @@ package repmesh.node.enforce.device;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import repmesh.core.log.entry.Prefix;
-import repmesh.node.config.Community;
 
 /**
- * The few messages of BGP that the node sends: RFC 4271, with both families (4760), long AS numbers
- * (6793), graceful restart (4724), large communities (8092) and FlowSpec (8955 and 8956).
+ * The few messages of BGP that announcing blackholes takes: RFC 4271, with both families (4760),
+ * long AS numbers (6793) and graceful restart (4724).
  */
 final class Bgp {
   static final int HEADER_BYTES = 19;
@@ -20,17 +17,20 @@ final class Bgp {
   static final int NOTIFICATION = 3;
   static final int KEEPALIVE = 4;
 
-  static final int LONGEST_BYTES = 4_096;
+  /** So many of the longest prefixes fit a message's 4,096 bytes. */
+  static final int PREFIXES_PER_UPDATE = 230;
+
   static final int LONGEST_RESTART_SECONDS = 4_095;
 
   static final int UPDATE = 2;
   private static final int VERSION = 4;
   private static final int STAND_IN_AS = 23_456;
+  private static final int UNICAST = 1;
 
-  static final int CAPABILITIES = 2;
-  static final int MULTIPROTOCOL = 1;
+  private static final int CAPABILITIES = 2;
+  private static final int MULTIPROTOCOL = 1;
   private static final int GRACEFUL_RESTART = 64;
-  static final int LONG_AS = 65;
+  private static final int LONG_AS = 65;
   private static final int RESTARTED = 0x8000;
   private static final int FORWARDING_KEPT = 0x80;
 
@@ -40,60 +40,29 @@ final class Bgp {
   private static final int COMMUNITIES = 0xd008;
   private static final int REACHABLE = 0x900e;
   private static final int UNREACHABLE = 0x900f;
-  private static final int EXTENDED_COMMUNITIES = 0xd010;
-  private static final int LARGE_COMMUNITIES = 0xd020;
 
   private static final int IGP = 0;
   private static final int AS_SEQUENCE = 2;
   private static final int BLACKHOLE = 0xffff_029a;
   private static final int NO_EXPORT = 0xffff_ff01;
-  private static final int TRAFFIC_RATE = 0x8006;
-  private static final int SOURCE_PREFIX = 2;
 
   /** The addresses that routers by custom send to nowhere. The first also names this speaker. */
   private static final Prefix NOWHERE_V4 = Prefix.parse("192.0.2.1/32");
 
   private static final Prefix NOWHERE_V6 = Prefix.parse("100::1/128");
 
-  /** What a session carries, with its subsequent address family. */
-  enum Kind {
-    BLACKHOLE(1, "unicast routes"),
-    FLOWSPEC(133, "FlowSpec rules");
-
-    private final int number;
-    private final String words;
-
-    Kind(int number, String words) {
-      this.number = number;
-      this.words = words;
-    }
-
-    int number() {
-      return number;
-    }
-
-    String words() {
-      return words;
-    }
-  }
-
-  /** {@code bytesPerSecond}: what a FlowSpec rule lets pass. None is to discard. */
-  record Attributes(List<Community> communities, int bytesPerSecond) {
-    static final Attributes PLAIN = new Attributes(List.of(), 0);
-  }
-
   private Bgp() {}
 
   /** Asks the peer to keep the routes for {@code restartSeconds} after the connection ends. */
-  static byte[] open(Kind kind, long as, int holdSeconds, int restartSeconds) {
+  static byte[] open(long as, int holdSeconds, int restartSeconds) {
     ByteBuf offers = Unpooled.buffer();
     offers.writeByte(LONG_AS).writeByte(4).writeInt((int) as);
     for (boolean v6 : List.of(false, true)) {
-      offers.writeByte(MULTIPROTOCOL).writeByte(4).writeShort(family(v6)).writeShort(kind.number);
+      offers.writeByte(MULTIPROTOCOL).writeByte(4).writeShort(family(v6)).writeShort(UNICAST);
     }
     offers.writeByte(GRACEFUL_RESTART).writeByte(10).writeShort(RESTARTED | restartSeconds);
     for (boolean v6 : List.of(false, true)) {
-      offers.writeShort(family(v6)).writeByte(kind.number).writeByte(FORWARDING_KEPT);
+      offers.writeShort(family(v6)).writeByte(UNICAST).writeByte(FORWARDING_KEPT);
     }
     return message(
         OPEN,
@@ -109,84 +78,35 @@ final class Bgp {
     return message(KEEPALIVE, _ -> {});
   }
 
-  /** Of some prefixes of one family. */
-  static List<byte[]> announce(Kind kind, long as, Attributes attributes, List<Prefix> prefixes) {
-    boolean v6 = prefixes.getFirst().v6();
-    return split(kind, prefixes, routes -> announce(kind, as, attributes, v6, routes));
-  }
-
-  /** The same. */
-  static List<byte[]> withdraw(Kind kind, List<Prefix> prefixes) {
-    return split(kind, prefixes, routes -> withdraw(kind, prefixes.getFirst().v6(), routes));
-  }
-
-  /** Tells the peer to drop the routes of the last connection that this one has not announced. */
-  static byte[] endOfRoutes(Kind kind, boolean v6) {
-    return v6 || kind == Kind.FLOWSPEC ? withdraw(kind, v6, Unpooled.buffer(0)) : update(_ -> {});
-  }
-
-  private static byte[] announce(
-      Kind kind, long as, Attributes attributes, boolean v6, ByteBuf routes) {
-    boolean isBlackhole = kind == Kind.BLACKHOLE;
-    byte[] nextHop = isBlackhole ? Addresses.bytes(v6 ? NOWHERE_V6 : NOWHERE_V4) : new byte[0];
-    ByteBuf standard = Unpooled.buffer();
-    ByteBuf large = Unpooled.buffer();
-    (isBlackhole ? List.of(BLACKHOLE, NO_EXPORT) : List.of(NO_EXPORT)).forEach(standard::writeInt);
-    for (Community community : attributes.communities) {
-      for (long number : community.numbers()) {
-        var _ =
-            community.isLarge() ? large.writeInt((int) number) : standard.writeShort((int) number);
-      }
-    }
+  static byte[] announce(long as, boolean v6, List<Prefix> prefixes) {
+    byte[] nextHop = Addresses.bytes(v6 ? NOWHERE_V6 : NOWHERE_V4);
     return update(out -> {
       attribute(out, ORIGIN, value -> value.writeByte(IGP));
       attribute(
           out, AS_PATH, value -> value.writeByte(AS_SEQUENCE).writeByte(1).writeInt((int) as));
-      attribute(out, COMMUNITIES, value -> value.writeBytes(standard));
+      attribute(out, COMMUNITIES, value -> value.writeInt(BLACKHOLE).writeInt(NO_EXPORT));
       attribute(
           out,
           REACHABLE,
           value -> {
-            value.writeShort(family(v6)).writeByte(kind.number);
-            value.writeByte(nextHop.length).writeBytes(nextHop).writeZero(1).writeBytes(routes);
+            value.writeShort(family(v6)).writeByte(UNICAST);
+            value.writeByte(nextHop.length).writeBytes(nextHop).writeZero(1);
+            write(prefixes, value);
           });
-      if (!isBlackhole) {
-        attribute(
-            out,
-            EXTENDED_COMMUNITIES,
-            value ->
-                value.writeShort(TRAFFIC_RATE).writeShort(0).writeFloat(attributes.bytesPerSecond));
-      }
-      if (large.isReadable()) {
-        attribute(out, LARGE_COMMUNITIES, value -> value.writeBytes(large));
-      }
     });
   }
 
-  private static byte[] withdraw(Kind kind, boolean v6, ByteBuf routes) {
+  static byte[] withdraw(boolean v6, List<Prefix> prefixes) {
     return update(out ->
         attribute(
             out,
             UNREACHABLE,
-            value -> value.writeShort(family(v6)).writeByte(kind.number).writeBytes(routes)));
+            value -> write(prefixes, value.writeShort(family(v6)).writeByte(UNICAST))));
   }
 
-  /** Into messages that are as full as they may be. */
-  private static List<byte[]> split(
-      Kind kind, List<Prefix> prefixes, Function<ByteBuf, byte[]> update) {
-    ByteBuf routes = Unpooled.buffer();
-    int room = LONGEST_BYTES - update.apply(routes).length;
-    var messages = new ArrayList<byte[]>();
-    for (Prefix prefix : prefixes) {
-      int before = routes.readableBytes();
-      write(kind, prefix, routes);
-      if (routes.readableBytes() > room) {
-        messages.add(update.apply(routes.readSlice(before)));
-        routes.discardReadBytes();
-      }
-    }
-    messages.add(update.apply(routes));
-    return messages;
+  /** Tells the peer to drop the routes of the last connection that this one has not announced. */
+  static byte[] endOfRoutes(boolean v6) {
+    return v6 ? withdraw(true, List.of()) : update(_ -> {});
   }
 
   private static byte[] update(Consumer<ByteBuf> attributes) {
@@ -203,15 +123,11 @@ final class Bgp {
     out.setShort(start - 2, out.writerIndex() - start);
   }
 
-  /** A FlowSpec rule has its length and one component, which in IPv6 has an offset. */
-  private static void write(Kind kind, Prefix prefix, ByteBuf out) {
-    int addressBytes = Math.ceilDiv(prefix.length(), 8);
-    int offsetBytes = kind == Kind.FLOWSPEC && prefix.v6() ? 1 : 0;
-    if (kind == Kind.FLOWSPEC) {
-      out.writeByte(2 + offsetBytes + addressBytes).writeByte(SOURCE_PREFIX);
+  private static void write(List<Prefix> prefixes, ByteBuf out) {
+    for (Prefix prefix : prefixes) {
+      out.writeByte(prefix.length());
+      out.writeBytes(Addresses.bytes(prefix), 0, Math.ceilDiv(prefix.length(), 8));
     }
-    out.writeByte(prefix.length()).writeZero(offsetBytes);
-    out.writeBytes(Addresses.bytes(prefix), 0, addressBytes);
   }
 
   private static byte[] message(int type, Consumer<ByteBuf> body) {

@@ -2,38 +2,16 @@ package repmesh.node.enforce.device;
 
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 import repmesh.core.log.entry.Prefix;
 
-/** Reads a peer's offers and routes. A bad length throws {@link IndexOutOfBoundsException}. */
+/** Reads the routes in a peer's updates. A bad length throws {@link IndexOutOfBoundsException}. */
 final class BgpInput {
   private static final int LONG_LENGTH = 0x10;
   private static final int REACHABLE = 14;
   private static final int UNREACHABLE = 15;
 
-  /** A family is its number, a zero byte and its subsequent one's. */
-  record Offers(List<Integer> families, boolean hasLongAs) {}
-
   private BgpInput() {}
-
-  static Offers offers(ByteBuf open) {
-    var families = new ArrayList<Integer>();
-    boolean hasLongAs = false;
-    for (ByteBuf parameters = counted(open.skipBytes(9)); parameters.isReadable(); ) {
-      boolean areCapabilities = parameters.readUnsignedByte() == Bgp.CAPABILITIES;
-      for (ByteBuf all = counted(parameters); areCapabilities && all.isReadable(); ) {
-        int code = all.readUnsignedByte();
-        ByteBuf value = counted(all);
-        hasLongAs |= code == Bgp.LONG_AS;
-        if (code == Bgp.MULTIPROTOCOL) {
-          families.add(value.readInt() & 0xffff_00ff);
-        }
-      }
-    }
-    return new Offers(families, hasLongAs);
-  }
 
   static void update(ByteBuf body, Consumer<Prefix> announced, Consumer<Prefix> withdrawn) {
     prefixes(false, body.readSlice(body.readUnsignedShort()), withdrawn);

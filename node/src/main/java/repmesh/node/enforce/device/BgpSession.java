@@ -3,60 +3,63 @@ package repmesh.node.enforce.device;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.util.List;
-import repmesh.node.config.Neighbour;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
 
-/** One session with a BGP peer. No call waits long for the peer. */
+/** One connection to a BGP peer. No call waits long for the peer. */
 final class BgpSession {
+  private static final int PATIENCE_MILLIS = 10_000;
   private static final int KEEPALIVES_PER_HOLD = 4;
+  private static final int LONGEST_MESSAGE_BYTES = 4_096;
   private static final int READS_PER_CALL = 64;
 
-  private final Bgp.Kind kind;
   private final Blackholes blackholes;
-  private final BgpConnection connection = new BgpConnection();
-  private final ByteBuf input = Unpooled.buffer();
-  private BgpInput.Offers offers = new BgpInput.Offers(List.of(), false);
+  private final SocketChannel socket;
+  private final Selector selector;
+  private final ByteBuffer input = ByteBuffer.allocate(4 * LONGEST_MESSAGE_BYTES);
   private long holdMillis;
   private long heardMillis;
   private long keepAliveAtMillis;
   private boolean established;
 
   /** {@code blackholes} hears of the peer's routes. */
-  BgpSession(Bgp.Kind kind, Blackholes blackholes) {
-    this.kind = kind;
+  BgpSession(Blackholes blackholes) throws IOException {
     this.blackholes = blackholes;
+    socket = SocketChannel.open();
+    selector = Selector.open();
   }
 
-  void establish(Neighbour peer, int holdSeconds, int restartSeconds) throws IOException {
+  void establish(InetSocketAddress peer, byte[] open, int holdSeconds) throws IOException {
     holdMillis = holdSeconds * 1000L;
-    connection.connect(peer);
-    send(Bgp.open(kind, peer.as(), holdSeconds, restartSeconds));
-    long deadlineMillis = Uptime.millis() + BgpConnection.PATIENCE_MILLIS;
+    socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    socket.socket().connect(peer, PATIENCE_MILLIS);
+    socket.configureBlocking(false);
+    send(open);
+    long deadlineMillis = Uptime.millis() + PATIENCE_MILLIS;
     while (!established) {
-      if (Uptime.millis() > deadlineMillis || !read(deadlineMillis - Uptime.millis())) {
-        throw BgpConnection.silence();
-      }
+      await(SelectionKey.OP_READ, deadlineMillis);
+      read();
     }
   }
 
-  /** A peer may end the session over a family that it has not offered. */
-  boolean takes(boolean v6) {
-    return offers.families().contains(Bgp.family(v6) << 16 | kind.number());
-  }
-
   void send(byte[] message) throws IOException {
-    connection.send(message);
+    var rest = ByteBuffer.wrap(message);
+    long deadlineMillis = Uptime.millis() + PATIENCE_MILLIS;
+    for (socket.write(rest); rest.hasRemaining(); socket.write(rest)) {
+      await(SelectionKey.OP_WRITE, deadlineMillis);
+    }
   }
 
   /** Listens, and shows that this end is alive. Returns when to call again at the latest. */
   long tend() throws IOException {
-    int reads = 0;
-    while (reads < READS_PER_CALL && read(0)) {
-      reads++;
-    }
+    boolean hasMore = read();
     long nowMillis = Uptime.millis();
     if (holdMillis == 0) {
-      return reads > 0 ? nowMillis : Long.MAX_VALUE;
+      return hasMore ? nowMillis : Long.MAX_VALUE;
     }
     if (nowMillis - heardMillis > holdMillis) {
       throw new IOException("it has been silent for the whole hold time");
@@ -65,67 +68,79 @@ final class BgpSession {
       keepAliveAtMillis = nowMillis + holdMillis / KEEPALIVES_PER_HOLD;
       send(Bgp.keepAlive());
     }
-    return reads > 0 ? nowMillis : keepAliveAtMillis;
+    return hasMore ? nowMillis : keepAliveAtMillis;
   }
 
   /** Sends no notification, since one would make the peer drop the routes. */
   void close() {
-    connection.close();
+    try (selector) {
+      socket.close();
+    } catch (IOException _) {
+      // It is closed all the same.
+    }
   }
 
   /** Returns whether anything came, so that more may follow. */
-  private boolean read(long withinMillis) throws IOException {
-    byte[] bytes = connection.receive(withinMillis);
-    if (bytes == null) {
-      return false;
+  private boolean read() throws IOException {
+    for (int i = 0; i < READS_PER_CALL; i++) {
+      int count = socket.read(input);
+      if (count == 0) {
+        return i > 0;
+      }
+      if (count < 0) {
+        throw new IOException("it closed the connection");
+      }
+      heardMillis = Uptime.millis();
+      takeWholeMessages(input.flip());
+      input.compact();
     }
-    heardMillis = Uptime.millis();
-    input.discardReadBytes().writeBytes(bytes);
-    while (input.readableBytes() >= Bgp.HEADER_BYTES) {
-      int start = input.readerIndex();
-      int length = input.getUnsignedShort(start + 16);
-      if (input.getLong(start) != -1 || length < Bgp.HEADER_BYTES || length > Bgp.LONGEST_BYTES) {
+    return true;
+  }
+
+  private void takeWholeMessages(ByteBuffer in) throws IOException {
+    while (in.remaining() >= Bgp.HEADER_BYTES) {
+      int start = in.position();
+      int length = in.getChar(start + 16);
+      if (in.getLong(start) != -1 || length < Bgp.HEADER_BYTES || length > LONGEST_MESSAGE_BYTES) {
         throw new IOException("what answers there does not speak BGP");
       }
-      if (input.readableBytes() < length) {
-        break;
+      if (in.remaining() < length) {
+        return;
       }
-      int type = input.skipBytes(Bgp.HEADER_BYTES - 1).readByte();
+      ByteBuffer body = in.slice(start + Bgp.HEADER_BYTES, length - Bgp.HEADER_BYTES);
       try {
-        take(type, input.readSlice(length - Bgp.HEADER_BYTES));
+        take(in.get(start + 18), Unpooled.wrappedBuffer(body));
       } catch (IndexOutOfBoundsException e) {
         throw new IOException("it sent a malformed message", e);
       }
+      in.position(start + length);
     }
-    return true;
   }
 
   private void take(int type, ByteBuf body) throws IOException {
     switch (type) {
       case Bgp.OPEN -> {
         holdMillis = Math.min(holdMillis, body.getUnsignedShort(3) * 1000L);
-        offers = BgpInput.offers(body);
-        if (!takes(false) && !takes(true)) {
-          throw new IOException("it takes no " + kind.words());
-        }
-        if (!offers.hasLongAs()) {
-          throw new IOException("it does not offer four-byte AS numbers");
-        }
         send(Bgp.keepAlive());
       }
       case Bgp.KEEPALIVE -> established = true;
-      case Bgp.UPDATE -> {
-        if (kind == Bgp.Kind.BLACKHOLE) {
+      case Bgp.UPDATE ->
           BgpInput.update(
               body,
               route -> blackholes.routeAnnounced(route, heardMillis),
               blackholes::routeWithdrawn);
-        }
-      }
       case Bgp.NOTIFICATION ->
           throw new IOException(
               "it ended the session with error %d/%d".formatted(body.getByte(0), body.getByte(1)));
       default -> {}
+    }
+  }
+
+  private void await(int readiness, long deadlineMillis) throws IOException {
+    socket.register(selector, readiness);
+    long leftMillis = deadlineMillis - Uptime.millis();
+    if (leftMillis <= 0 || selector.select(_ -> {}, leftMillis) == 0) {
+      throw new IOException("it did not answer in " + PATIENCE_MILLIS / 1000 + " s");
     }
   }
 }

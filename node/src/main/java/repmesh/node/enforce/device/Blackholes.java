@@ -96,11 +96,11 @@ final class Blackholes {
 
   @Nullable String complaint(long nowMillis) {
     if (!contested.isEmpty() && nowMillis - contested.firstEntry().getValue() > PATIENCE_MILLIS) {
-      return "the router prefers another route to %,d of the blackholes; see `birdc show route all %s`"
+      return "BIRD prefers another route to %,d of the blackholes; see `birdc show route all %s`"
           .formatted(contested.size(), contested.firstKey());
     }
     return hasOverflowed
-        ? "the router exports more routes than the node compares with its blocks; export fewer to it"
+        ? "BIRD exports more routes than the node compares with its blocks; export fewer to it"
         : null;
   }
 

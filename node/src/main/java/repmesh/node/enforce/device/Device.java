@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
 
@@ -17,22 +16,6 @@ public interface Device {
   default boolean limits() {
     return false;
   }
-
-  /** Whether it is given both, and tells them apart by their labels. */
-  default boolean blocksAndLimits() {
-    return false;
-  }
-
-  /** How many of its entries are limits, if it is given both. */
-  default int limited() {
-    return 0;
-  }
-
-  /** Called before it is first opened. The source knows what it is to hold. */
-  default void takeLabelsFrom(Function<Prefix, EntryLabel> source) {}
-
-  /** The entries within the prefix may have other labels now. */
-  default void decided(Prefix prefix) {}
 
   /** No ledger names all that an earlier run enforced. Called before it is first opened. */
   default void expectStrays() {}

@@ -67,18 +67,14 @@ final class BlackholesTest {
   void anUpdateIsReadBackAndADamagedOneOnlyEverHasABadLength() {
     List<Prefix> sent = List.of(Prefix.parse("2001:db8::/33"), Prefix.parse("2001:db8::7/128"));
     var read = new ArrayList<Prefix>();
-    BgpInput.update(
-        body(Bgp.announce(Bgp.Kind.BLACKHOLE, 1, Bgp.Attributes.PLAIN, sent).getFirst()),
-        read::add,
-        read::remove);
+    BgpInput.update(body(Bgp.announce(1, true, sent)), read::add, read::remove);
     assertThat(read).isEqualTo(sent);
-    BgpInput.update(
-        body(Bgp.withdraw(Bgp.Kind.BLACKHOLE, sent).getFirst()), read::add, read::remove);
+    BgpInput.update(body(Bgp.withdraw(true, sent)), read::add, read::remove);
     assertThat(read).isEmpty();
 
     int refused = 0;
     for (int i = 0; i < 20_000; i++) {
-      byte[] message = Bgp.announce(Bgp.Kind.BLACKHOLE, 1, Bgp.Attributes.PLAIN, sent).getFirst();
+      byte[] message = Bgp.announce(1, true, sent);
       message[random.nextInt(message.length)] = (byte) random.nextInt();
       try {
         BgpInput.update(body(message), _ -> {}, _ -> {});
