@@ -100,7 +100,9 @@ final class CertifiedHistory {
 
   /** Newest first. */
   Stream<Claim> before(ClaimId id) {
-    return held.headMap(id, false).descendingMap().values().stream().map(Held::claim);
+    // A stream of a sub-map would first count all of it.
+    return Stream.iterate(held.lowerEntry(id), Objects::nonNull, it -> held.lowerEntry(it.getKey()))
+        .map(it -> it.getValue().claim());
   }
 
   /** The claims with certified findings that no certified claim names, oldest first. */

@@ -40,7 +40,7 @@ public final class LateScores {
     }
   }
 
-  private static final class Verdicts {
+  static final class Verdicts {
     /** Sorted codes, one for each claim. */
     final LongArrayList verdicts = new LongArrayList(0);
 
@@ -72,7 +72,7 @@ public final class LateScores {
   }
 
   /** One that was voided stays for its life if it has judged any, since it may be signed again. */
-  private final NavigableMap<LateOutcome, Verdicts> scores = new TreeMap<>();
+  private final NavigableMap<LateOutcome, Verdicts> scores;
 
   /** Those that stand and do not count yet, or the reverse. */
   private final Map<LateOutcome, Verdicts> changing = new TreeMap<>();
@@ -88,7 +88,13 @@ public final class LateScores {
   private boolean isSettled;
 
   LateScores(LateDebts debts) {
+    this(debts, new TreeMap<>());
+  }
+
+  /** With an empty map, which a test can watch. */
+  LateScores(LateDebts debts, NavigableMap<LateOutcome, Verdicts> scores) {
     this.debts = debts;
+    this.scores = scores;
   }
 
   /** These are in force from now on. Returns their parts, of which none overlap. */
@@ -312,8 +318,10 @@ public final class LateScores {
   }
 
   private Stream<Map.Entry<LateOutcome, Verdicts>> partsOn(Prefix prefix) {
-    return scores.tailMap(new LateOutcome(prefix, Stance.ATTACK, 0, 0, 0, true)).entrySet().stream()
-        .takeWhile(held -> held.getKey().prefix().equals(prefix));
+    var first = new LateOutcome(prefix, Stance.ATTACK, 0, 0, Long.MIN_VALUE, true);
+    var last = new LateOutcome(prefix, Stance.ATTACK, 0, 0, Long.MAX_VALUE, false);
+    // A stream of a view first counts all of it, so the view must end with the prefix.
+    return scores.subMap(first, true, last, true).entrySet().stream();
   }
 
   /** A verdict is a repeat if one outcome covers both it and an earlier one that counts. */

@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.log.ForkProof;
@@ -113,7 +114,10 @@ final class PageRuns {
 
   /** Visits so many runs below the last, the newest first: each one's last head, and its length. */
   void forEachEarlierRun(int most, ObjLongConsumer<SignedHead> visitor) {
-    runs.headMap(top.firstNumber, false).reversed().values().stream()
+    // A stream of a sub-map would first count all of it.
+    Stream.iterate(
+            runs.lowerEntry(top.firstNumber), Objects::nonNull, it -> runs.lowerEntry(it.getKey()))
+        .map(Map.Entry::getValue)
         .filter(run -> run.lastNumber > 0)
         .limit(most)
         .forEach(run ->

@@ -86,7 +86,7 @@ record TaxiiAnswer(Request request, Roster roster, Finder finder) {
             .and(matchVersion())
             .and(it -> id == null || id.equals(Stix.idOf(it)));
     return finder
-        .find(all -> all.after(afterMicros).stream().filter(wanted).limit(limit + 1L).toList())
+        .find(all -> all.streamAfter(afterMicros).filter(wanted).limit(limit + 1L).toList())
         .thenApply(found -> {
           if (found.isEmpty() && id != null && request.query().isEmpty()) {
             throw new Problem(404, "The collection has no such object.");

@@ -6,10 +6,14 @@ import java.util.Deque;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import repmesh.core.bytes.Hash;
 import repmesh.core.decision.state.Block;
 import repmesh.core.log.entry.Prefix;
@@ -81,6 +85,12 @@ public final class IndicatorTable {
   /** A view, oldest first. */
   public Collection<Indicator> after(long micros) {
     return byAdded.tailMap(micros, false).values();
+  }
+
+  /** The same, for a reader that stops early. A stream of the view would first count all of it. */
+  public Stream<Indicator> streamAfter(long micros) {
+    return StreamSupport.stream(
+        Spliterators.spliteratorUnknownSize(after(micros).iterator(), Spliterator.ORDERED), false);
   }
 
   /** Takes what an earlier run published, oldest first. */
