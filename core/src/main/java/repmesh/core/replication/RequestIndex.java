@@ -67,9 +67,10 @@ final class RequestIndex {
         read(in, savedThrough);
       }
     }
-    if (inTail.number() <= indexedThrough) {
-      read(inTail, inTail.number());
-    }
+    // The tail's list is read even if a damaged file ends short of it, since pages come after it.
+    boolean follows = inTail.number() <= indexedThrough;
+    long through = inTail.number();
+    read(inTail, follows ? through : indexedThrough);
   }
 
   void writeUnsaved(ByteWriter out) {

@@ -42,6 +42,31 @@ class RequestKeysTest {
     assertThat(post(mesh, 0, "another key", verdict(2))).isEqualTo(numbers(2, 2));
   }
 
+  @Test
+  void anAuthorWhoseFileOfKeysIsLostStartsAndAnswersEveryRetryAsBefore() {
+    var mesh = TestMesh.ready(4, 1);
+    TestNode author = mesh.node(0);
+    for (int seq = 1; seq <= 80; seq++) {
+      assertThat(post(mesh, 0, "key " + seq, verdict(seq))).isEqualTo(numbers(seq, seq));
+      // A start has the tail written anew, with the keys that the file still lacks.
+      if (seq == 70 || seq == 75) {
+        author.kill();
+        author.start();
+        awaitWritable(mesh, 0);
+      }
+    }
+
+    author.kill();
+    author.besideKey().sideRecord("keys").save(new byte[0], () -> {});
+    mesh.run(1_000);
+    author.start();
+    awaitWritable(mesh, 0);
+
+    for (int seq = 1; seq <= 81; seq++) {
+      assertThat(post(mesh, 0, "key " + seq, verdict(seq))).isEqualTo(numbers(seq, seq));
+    }
+  }
+
   private static boolean hasKeys(TestNode node) {
     StoredPage stored = synced(node, 0, 1);
     return stored != null && stored.isWhole();
