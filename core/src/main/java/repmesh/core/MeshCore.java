@@ -384,6 +384,11 @@ public final class MeshCore {
     storedLogs.read(reporter, fromSeq, limit, local, done);
   }
 
+  /** Before when a record may be deleted that goes with the logs, or else at that age. */
+  public long deletableBeforeMillis(long longestAgeMillis) {
+    return storedLogs.deletableBeforeMillis(longestAgeMillis);
+  }
+
   /** Entries from before this time may be gone. 0 if none has expired. */
   public long expiredBeforeMillis() {
     return storedLogs.expiredBeforeMillis();

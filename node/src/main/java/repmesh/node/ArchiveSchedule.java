@@ -15,10 +15,12 @@ import repmesh.node.store.KnownArchives;
 
 /**
  * Archives what the node's {@link RetentionSettings} does not keep: at the start, and from then on.
+ * What the roster lets expire is archived too, and only then deleted.
  */
 final class ArchiveSchedule {
   private static final Logbook LOG = Logbook.of(ArchiveSchedule.class);
   private static final long PERIOD_MINUTES = 10;
+  private static final long EXPIRY_SECONDS = 5;
 
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
@@ -33,11 +35,23 @@ final class ArchiveSchedule {
     var _ =
         thread.scheduleWithFixedDelay(
             () -> archive(retention, disk, known, sparing), 0, PERIOD_MINUTES, TimeUnit.MINUTES);
+    var _ =
+        thread.scheduleWithFixedDelay(
+            () -> archiveExpired(retention, disk, known), 0, EXPIRY_SECONDS, TimeUnit.SECONDS);
   }
 
   /** A move that is under way may be cut short at any point. */
   void close() {
     thread.shutdown();
+  }
+
+  private static void archiveExpired(
+      RetentionSettings retention, FileDisk disk, KnownArchives known) {
+    try {
+      disk.archiveExpired(retention.archiveDir(), known);
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("expired pages stay until they can be archived: {}", e.getMessage());
+    }
   }
 
   private static void archive(

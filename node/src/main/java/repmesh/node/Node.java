@@ -163,6 +163,9 @@ public final class Node implements AutoCloseable {
           own.key().key(),
           NetUtil.toSocketAddressString(peerAddress()),
           NetUtil.toSocketAddressString(apiAddress()));
+      if (config.retention() != null) {
+        disk.deleteOnlyWhatIsArchived();
+      }
       runOnCore(core::start);
       if (config.retention() != null) {
         stops.push(new ArchiveSchedule(config.retention(), disk, archives, sparing)::close);

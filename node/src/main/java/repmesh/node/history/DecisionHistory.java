@@ -60,7 +60,7 @@ public final class DecisionHistory implements AutoCloseable {
       List<Consumer<HistoryWriter>> changes,
       Condition condition,
       long untilMillis,
-      long expiredBeforeMillis) {
+      long deletableBeforeMillis) {
     /** Zero if the condition has not changed. */
     long firstConditionMillis() {
       for (Consumer<HistoryWriter> change : changes) {
@@ -217,7 +217,7 @@ public final class DecisionHistory implements AutoCloseable {
         writer.became(batch.untilMillis, batch.condition);
       }
       collectedMillis = batch.untilMillis;
-      writer.expire(batch.expiredBeforeMillis);
+      writer.expire(batch.deletableBeforeMillis);
       if (atOnce || writer.isDue(collectedMillis)) {
         writer.write(collectedMillis);
       }
@@ -257,7 +257,7 @@ public final class DecisionHistory implements AutoCloseable {
                       waiting.size() < MAX_WAITING ? waiting : everything(node, condition),
                       condition,
                       node.meshMillis(),
-                      node.expiredBeforeMillis());
+                      node.deletableBeforeMillis(HistoryWriter.KEPT_MILLIS));
               waiting = new ArrayList<>();
               return batch;
             },

@@ -54,7 +54,7 @@ final class HistoryWriter {
   private @Nullable HistoryFile file;
   private long roomBytes;
   private long triedMillis;
-  private long expiredBeforeMillis;
+  private long deletableBeforeMillis;
 
   HistoryWriter(Path folder, Rules rules, long maxBytes) {
     this.folder = folder;
@@ -122,9 +122,9 @@ final class HistoryWriter {
     return prefixes;
   }
 
-  /** Records go with the logs, a whole file at a time. */
+  /** Only the core knows how much time has really passed. Records go a whole file at a time. */
   void expire(long beforeMillis) {
-    expiredBeforeMillis = beforeMillis;
+    deletableBeforeMillis = beforeMillis;
   }
 
   boolean hasFile() {
@@ -158,7 +158,7 @@ final class HistoryWriter {
   }
 
   private HistoryFile begin(long nowMillis) throws IOException {
-    prune(nowMillis);
+    prune();
     var all = new ArrayList<HistoryRecord>();
     listed.forEach(rule -> all.add(new Listed(nowMillis, rule, true)));
     decided
@@ -176,8 +176,7 @@ final class HistoryWriter {
     return next;
   }
 
-  /** A node that is not fresh may have the wrong time, and so goes only by size. */
-  private void prune(long nowMillis) throws IOException {
+  private void prune() throws IOException {
     long bytes = 0;
     boolean isTooOld = false;
     for (HistoryFile old : HistoryFile.allIn(folder).reversed()) {
@@ -186,9 +185,7 @@ final class HistoryWriter {
       if (isTooOld || bytes > maxBytes || size == 0) {
         Files.delete(old.path());
       }
-      isTooOld =
-          condition == Condition.FRESH
-              && old.startMillis() <= Math.max(nowMillis - KEPT_MILLIS, expiredBeforeMillis);
+      isTooOld = old.startMillis() <= deletableBeforeMillis;
     }
   }
 

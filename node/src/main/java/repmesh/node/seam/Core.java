@@ -368,6 +368,11 @@ public final class Core {
     core.search(query, done);
   }
 
+  /** Before when a record may be deleted that goes with the logs, or else at that age. */
+  public long deletableBeforeMillis(long longestAgeMillis) {
+    return core.deletableBeforeMillis(longestAgeMillis);
+  }
+
   /** Entries from before this time are no longer kept. 0 if none has expired. */
   public long expiredBeforeMillis() {
     return core.expiredBeforeMillis();

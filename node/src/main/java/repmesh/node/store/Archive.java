@@ -94,13 +94,32 @@ public final class Archive {
         || StoreFormat.read(one).head().equals(StoreFormat.read(other).head());
   }
 
+  /** Copies as {@link #copy} does, and throws unless the archive then has each of those pages. */
+  static Moved copyThrough(Volume volume, long lastPage, Volumes from, Volumes to)
+      throws IOException {
+    Moved moved = copy(volume, lastPage, from, to);
+    int log = volume.reporter();
+    for (long number = from.firstPageOf(volume); number <= lastPage; number++) {
+      byte[] page = from.get(log, number);
+      byte[] archived = page == null ? null : to.get(log, number);
+      if (page != null && (archived == null || !isSamePage(page, archived))) {
+        throw new IOException(to.pathOf(volume) + " has another page " + number);
+      }
+    }
+    // A page that could not be read just now has passed for a missing one.
+    if (from.failure() != null) {
+      throw new IOException(from.failure());
+    }
+    return moved;
+  }
+
   /**
-   * Copies the undamaged pages of a volume, durably. What the archive has stays as it is. Counts
-   * the pages that it now has just as the volume does.
+   * Copies the undamaged pages of a volume up to that one, durably. What the archive has stays as
+   * it is. Counts the pages that it now has just as the volume does.
    */
-  static Moved copy(Volume volume, Volumes from, Volumes to) throws IOException {
+  static Moved copy(Volume volume, long lastPage, Volumes from, Volumes to) throws IOException {
     var copy = new Copy(volume, to);
-    for (long number = from.firstPageOf(volume); number <= from.lastPageOf(volume); number++) {
+    for (long number = from.firstPageOf(volume); number <= lastPage; number++) {
       byte[] page = from.get(volume.reporter(), number);
       if (page != null) {
         copy.add(new StoredRecord(RecordLabel.page(volume.reporter(), number), page));

@@ -15,7 +15,8 @@ import repmesh.node.store.Volumes.Volume;
 /**
  * Deletes each log's first pages, and their index. Every page goes by its own stamp, never by a
  * file's date or this machine's clock. The mark that they have expired is durable before any goes,
- * so a power cut leaves no gap, and the next pass finishes the work.
+ * so a power cut leaves no gap, and the next pass finishes the work. Where there is an archive, a
+ * page goes only once that has it.
  */
 final class ExpiredPages {
   /** Each is read through, and the other chores wait meanwhile. */
@@ -24,6 +25,14 @@ final class ExpiredPages {
   /** See {@link repmesh.core.host.Disk#expire}. */
   record Order(long beforeMillis, Map<Integer, Long> lastPages) {
     static final Order NONE = new Order(0, Map.of());
+  }
+
+  /** What must happen to a volume's pages, up to that one, before they go. */
+  interface Keeper {
+    Keeper NONE = (_, _) -> true;
+
+    /** False if the volume has changed meanwhile. */
+    boolean keep(Volume volume, long throughPage) throws IOException;
   }
 
   private final JournalFiles files;
@@ -42,7 +51,7 @@ final class ExpiredPages {
   }
 
   /** It asks for the order before each volume, since that may be withdrawn. */
-  void deleteSome(Supplier<Order> orders) throws IOException {
+  void deleteSome(Supplier<Order> orders, Keeper keeper) throws IOException {
     Order first = orders.get();
     if (logs.isEmpty() && first.beforeMillis > 0 && first.beforeMillis != passMillis) {
       passMillis = first.beforeMillis;
@@ -51,8 +60,7 @@ final class ExpiredPages {
       files.closeSoon();
     }
     for (int left = VOLUMES_PER_TURN; left > 0 && !logs.isEmpty(); ) {
-      Order order = orders.get();
-      if (order.beforeMillis == 0) {
+      if (orders.get().beforeMillis == 0) {
         return;
       }
       // One that fails waits for the next pass, and so holds up no other.
@@ -60,7 +68,7 @@ final class ExpiredPages {
       Volume volume = firstOf(log);
       if (volume != null) {
         left--;
-        if (deleteFrom(volume, order)) {
+        if (deleteFrom(volume, orders, keeper)) {
           logs.addFirst(log);
         }
       }
@@ -68,8 +76,10 @@ final class ExpiredPages {
     }
   }
 
-  /** Tells whether all of the volume has gone. */
-  private boolean deleteFrom(Volume volume, Order order) throws IOException {
+  /** Tells whether the log's first volume is to be looked at again. */
+  private boolean deleteFrom(Volume volume, Supplier<Order> orders, Keeper keeper)
+      throws IOException {
+    Order order = orders.get();
     int log = volume.reporter();
     long lastPage = order.lastPages.getOrDefault(log, 0L);
     var mayGo = new TreeMap<Long, Boolean>();
@@ -90,6 +100,10 @@ final class ExpiredPages {
     byte[] later = through == 0 ? null : vault.getUnshelved(log, through);
     if (through == 0 || (later != null && !isBefore(later, order))) {
       return false;
+    }
+    // A copy can take long.
+    if (!keeper.keep(volume, through) || orders.get().beforeMillis < order.beforeMillis) {
+      return true;
     }
     volumes.markExpired(log, through);
     volumes.deleteBefore(volume);

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -68,6 +69,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final AtomicBoolean callbackQueued = new AtomicBoolean();
   private int waiterCount;
   private volatile ExpiredPages.Order expiry = ExpiredPages.Order.NONE;
+  private volatile boolean hasArchive;
 
   private int shelvingsDue;
 
@@ -254,6 +256,27 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
+  /** From now on only {@link #archiveExpired} deletes pages. Call it before the core starts. */
+  public void deleteOnlyWhatIsArchived() {
+    hasArchive = true;
+  }
+
+  /**
+   * Copies some of the expired pages to {@code folder}, and deletes them here. It may take long.
+   */
+  public void archiveExpired(Path folder, KnownArchives known) throws IOException {
+    Path target = folder.toAbsolutePath().normalize();
+    deleteExpired((volume, throughPage) -> {
+      // Made here, it might be hidden under a disk that is mounted later.
+      if (!Files.isDirectory(target)) {
+        throw new IOException("archive_dir " + target + " is no folder. Make or mount it");
+      }
+      ArchiveTarget.check(target, dataDir);
+      known.ifStillThere(target, () -> upkeep.copy(target, volume, throughPage, volumePages));
+      return true;
+    });
+  }
+
   /**
    * Writes what waits, and lets go of the folder. If a commit hangs, the folder stays locked until
    * the process ends, since that write may yet happen.
@@ -333,8 +356,15 @@ public final class FileDisk implements Disk, AutoCloseable {
     if (journal.failure() == null && journal.readFailure() == null) {
       upkeep.emptyJournal();
     }
+    if (!hasArchive) {
+      deleteExpired(ExpiredPages.Keeper.NONE);
+    }
+  }
+
+  private void deleteExpired(ExpiredPages.Keeper keeper) throws IOException {
     if (!mayHidePages()) {
-      upkeep.deleteExpired(() -> expiry);
+      // The folder is no longer this node's once it is closed.
+      upkeep.deleteExpired(() -> threads.isShutdown() ? ExpiredPages.Order.NONE : expiry, keeper);
     }
   }
 

@@ -75,13 +75,33 @@ final class Upkeep {
     }
   }
 
-  void deleteExpired(Supplier<ExpiredPages.Order> order) throws IOException {
+  /** {@code keeper} takes no turn, as the archive's disk may hang. */
+  void deleteExpired(Supplier<ExpiredPages.Order> order, ExpiredPages.Keeper keeper)
+      throws IOException {
     turn.lock();
     try {
-      expired.deleteSome(order);
+      expired.deleteSome(
+          order,
+          (volume, throughPage) -> {
+            long bytes = lengthInTurn(volume);
+            boolean isKept;
+            turn.unlock();
+            try {
+              isKept = keeper.keep(volume, throughPage);
+            } finally {
+              turn.lock();
+            }
+            return isKept && lengthInTurn(volume) == bytes;
+          });
     } finally {
       turn.unlock();
     }
+  }
+
+  /** Copies a volume's pages up to that one, or throws. They stay in the vault. */
+  synchronized Moved copy(Path folder, Volume volume, long throughPage, int volumePages)
+      throws IOException {
+    return Archive.copyThrough(volume, throughPage, volumes, openArchive(folder, volumePages));
   }
 
   /** Goes on round the volumes, for about so many bytes, and deletes old ones of the index. */
@@ -114,14 +134,7 @@ final class Upkeep {
       int volumePages,
       ToLongBiFunction<Volumes, Integer> firstKept)
       throws IOException {
-    // An archive of two formats could not be read.
-    var _ = StoreFolder.allIn(folder, store.drive());
-    StoreFolder target = StoreFolder.make(folder, store.mark(), store.drive());
-    if (Files.isSameFile(target.root(), store.root())) {
-      throw new IOException("it is the data folder under another name");
-    }
-    target.stateVolumePages(store.volumePages(Shelf.VOLUME_PAGES));
-    var archive = new Volumes(target, volumePages);
+    Volumes archive = openArchive(folder, volumePages);
     var moved = Moved.NOTHING;
     var keptFrom = new TreeMap<Integer, Long>();
     List<VolumeFile> oldestFirst = volumeFiles();
@@ -144,6 +157,17 @@ final class Upkeep {
           "the vault has {} MiB that cannot be archived yet. Raise max_vault_gib", bytes >> 20);
     }
     return moved;
+  }
+
+  private Volumes openArchive(Path folder, int volumePages) throws IOException {
+    // An archive of two formats could not be read.
+    var _ = StoreFolder.allIn(folder, store.drive());
+    StoreFolder target = StoreFolder.make(folder, store.mark(), store.drive());
+    if (Files.isSameFile(target.root(), store.root())) {
+      throw new IOException("it is the data folder under another name");
+    }
+    target.stateVolumePages(store.volumePages(Shelf.VOLUME_PAGES));
+    return new Volumes(target, volumePages);
   }
 
   /** The index follows from the pages, so it needs no copy. */
@@ -183,7 +207,7 @@ final class Upkeep {
           || volumes.firstPageOf(volume) <= volumes.expiredThrough(volume.reporter())) {
         return Moved.NOTHING;
       }
-      copied = Archive.copy(volume, volumes, archive);
+      copied = Archive.copy(volume, volumes.lastPageOf(volume), volumes, archive);
       if (copied.pages() < volumePages && !volumes.isArchived(volume)) {
         return Moved.NOTHING;
       }

@@ -143,6 +143,7 @@ final class HistoryFilesTest {
       if (day == 50) {
         writer.list(day(49) + 5, List.of());
       }
+      writer.expire(day(day) - HistoryWriter.KEPT_MILLIS);
       writer.write(day(day));
     }
 
@@ -160,6 +161,15 @@ final class HistoryFilesTest {
     writer.write(day(1_000));
     assertThat(at(START).condition()).isEqualTo(Condition.FRESH);
     assertThat(at(day(2)).condition()).isEqualTo(Condition.STALE);
+  }
+
+  @Test
+  void aWrongDateInTheWholeMeshDeletesNothing() throws IOException {
+    start(START);
+    writer.write(day(1));
+    writer.write(day(1_000));
+    writer.write(day(1_001));
+    assertThat(at(START).condition()).isEqualTo(Condition.FRESH);
   }
 
   @Test

@@ -2,6 +2,7 @@ package repmesh.node.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -162,6 +163,80 @@ class ExpiredPagesTest {
   }
 
   @Test
+  void withAnArchiveEveryPageThatGoesIsInIt(@TempDir Path archive) throws IOException {
+    try (var small = withPages(folder, new Drive(), 30)) {
+      small.disk.deleteOnlyWhatIsArchived();
+      for (long millis : List.of(4_000L, 20_000L, 1_000_000L)) {
+        long first = small.disk.vault().ceiling(LOG, 1);
+        expire(small, millis, 29);
+        assertKeeps(small, first, 30);
+        small.disk.archiveExpired(archive, known(archive));
+      }
+
+      assertKeeps(small, 30, 30);
+      assertArchived(archive, 29);
+    }
+  }
+
+  @Test
+  void nothingGoesWhileTheArchiveIsMissingOrHasAnotherPage(@TempDir Path disk) throws IOException {
+    Path archive = disk.resolve("cold");
+    try (var small = withPages(folder, new Drive(), 30)) {
+      small.disk.deleteOnlyWhatIsArchived();
+      expire(small, 4_000, 29);
+      assertThatThrownBy(() -> small.disk.archiveExpired(archive, known(disk)))
+          .hasMessageContaining("is no folder");
+      assertKeeps(small, 1, 30);
+
+      Files.createDirectory(archive);
+      expire(small, 5_000, 29);
+      small.disk.archiveExpired(archive, known(disk));
+      small.disk.vault().put(LOG, 2, log(2, 1).getLast());
+      small.restart();
+      small.disk.deleteOnlyWhatIsArchived();
+      small.disk.doChores(0);
+      expire(small, 7_000, 29);
+
+      assertThatThrownBy(() -> small.disk.archiveExpired(archive, known(disk)))
+          .hasMessageContaining("has another page 2");
+      assertThat(held(small, 8)).containsExactly(2L, 5L, 6L, 7L, 8L);
+    }
+  }
+
+  @Test
+  void aPowerCutAtAnyStepLeavesEachPageInTheVaultOrTheArchive(@TempDir Path machines)
+      throws IOException {
+    boolean wasCut = true;
+    for (int calls = 1; wasCut; calls++) {
+      var drive = new FaultyDrive();
+      Path machine = machines.resolve("cut-" + calls);
+      Path archive = Files.createDirectories(machine.resolve("cold"));
+      try (var small = withPages(machine.resolve("data"), drive, 14)) {
+        small.disk.deleteOnlyWhatIsArchived();
+        expire(small, 12_000, 13);
+        drive.callsUntilPowerCut = calls;
+        try {
+          // The note of this run is on a drive that keeps its power.
+          small.disk.archiveExpired(archive, known(Files.createDirectory(machine.resolve("lost"))));
+          wasCut = drive.callsUntilPowerCut == 0;
+        } catch (IOException e) {
+          assertThat(drive.callsUntilPowerCut).as(e.toString()).isZero();
+        }
+        small.close();
+        drive.loseUnsynced(machine.resolve("data"), new SplittableRandom(calls));
+        drive.loseUnsynced(archive, new SplittableRandom(calls));
+        small.start();
+
+        small.disk.deleteOnlyWhatIsArchived();
+        expire(small, 12_000, 13);
+        small.disk.archiveExpired(archive, known(machine));
+        assertKeeps(small, 12, 14);
+        assertArchived(archive, 11);
+      }
+    }
+  }
+
+  @Test
   void aPowerCutAtAnyStepLosesNoKeptPageAndLeavesNoGap() throws IOException {
     boolean wasCut = true;
     for (int calls = 1; wasCut; calls++) {
@@ -215,6 +290,17 @@ class ExpiredPagesTest {
     for (int turn = 0; turn < 4; turn++) {
       small.disk.doChores(0);
     }
+  }
+
+  private KnownArchives known(Path besideKey) {
+    return new KnownArchives(besideKey.resolve("archived-to"), new ArchiveOwner(0, "a", folder));
+  }
+
+  private static void assertArchived(Path folder, long last) throws IOException {
+    Archive archive = new Archive(folder, SmallDisk.SIZES.volumePages());
+    LongStream.rangeClosed(1, last)
+        .forEach(n -> assertThat(archive.get(LOG, n)).isEqualTo(page(n)));
+    assertThat(archive.ceiling(LOG, last + 1)).isZero();
   }
 
   private static void assertKeeps(SmallDisk small, long first, long last) {

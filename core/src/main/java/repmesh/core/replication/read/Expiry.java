@@ -89,6 +89,11 @@ final class Expiry {
     return Math.max(latestMillis, beforeMillis);
   }
 
+  /** Before when a record may be deleted that goes with the logs, or else at that age. */
+  long deletableBeforeMillis(long longestAgeMillis) {
+    return Math.max(agreedMillis(), wasFresh ? counted.agedBy(longestAgeMillis) : 0);
+  }
+
   /**
    * Later pages are sought and repaired even if they have expired, since some disk may have them.
    */
@@ -141,8 +146,11 @@ final class Expiry {
     neededFromMillis = isFresh ? neededMillis : neededFromMillis;
     dueMillis[nextReview] = isFresh ? review() : 0;
     nextReview = (nextReview + 1) % dueMillis.length;
-    long agreedMillis = Arrays.stream(dueMillis).min().orElseThrow();
-    disk.expire(agreedMillis, agreedMillis == 0 ? Map.of() : lastPages.get());
+    disk.expire(agreedMillis(), agreedMillis() == 0 ? Map.of() : lastPages.get());
+  }
+
+  private long agreedMillis() {
+    return Arrays.stream(dueMillis).min().orElseThrow();
   }
 
   private long review() {

@@ -188,6 +188,11 @@ public final class StoredLogs {
     }
   }
 
+  /** Before when a record may be deleted that goes with the logs, or else at that age. */
+  public long deletableBeforeMillis(long longestAgeMillis) {
+    return expiry.deletableBeforeMillis(longestAgeMillis);
+  }
+
   /** Entries from before this time may be gone. 0 if none has expired. */
   public long expiredBeforeMillis() {
     return expiry.latestMillis();

@@ -279,6 +279,8 @@ class ExpiryTest {
     mesh.nodes().forEach(TestNode::start);
     mesh.run(25 * MINUTE);
     assertHold(1, 10);
+    assertThat(mesh.nodes()).allMatch(it -> it.core().deletableBeforeMillis(DAY) == 0);
+    assertThat(mesh.node(0).core().deletableBeforeMillis(MINUTE)).isPositive();
 
     for (TestNode node : mesh.nodes()) {
       replaceMachine(node);
