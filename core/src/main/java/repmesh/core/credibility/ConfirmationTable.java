@@ -2,29 +2,27 @@ package repmesh.core.credibility;
 
 import static repmesh.core.host.Timing.NEVER;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.evidence.Stance;
 import repmesh.core.log.entry.Prefix;
 
 /**
- * The confirmations since the horizon, by prefix. All seats share the room. Once half is taken, a
- * node refuses its clients more than half of its seat's share. So what it acknowledges is kept, and
- * a flood costs only the flooder its confirmations.
+ * The confirmations since the horizon, by prefix, and the room for what scoring keeps of them. A
+ * node refuses its clients well before its seat's share is full, unless the common room is far from
+ * full too. So a flood costs other seats nothing of their shares.
  */
 final class ConfirmationTable {
-  static final long ROOM_BYTES = 512L << 20;
+  /** With its place in the queue of the opinions, whose map may be a quarter full. */
+  private static final int PREFIX_BYTES = 240;
 
-  // With what scoring keeps of them.
-  private static final int PREFIX_BYTES = 400;
-  private static final int CONFIRMATION_BYTES = 24;
+  private static final int CONFIRMATION_BYTES = 16;
 
-  /** The room for which seats get one more confirmation between them. */
-  private static final int SHARED_BYTES = 1 << 10;
+  /** What scoring keeps of a prefix with few claims. */
+  private static final int SCORED_BYTES = 600;
 
-  private static final int LEAST_SHARE = 1 << 10;
   private static final int WORK_PER_PREFIX = 10;
 
   /** What became of a confirmation. */
@@ -42,31 +40,48 @@ final class ConfirmationTable {
   /** Hundreds confirm one prefix within seconds. Prefixes that collide here only miss. */
   private final @Nullable Opened[] recent = new Opened[1 << 12];
 
-  private final Int2IntOpenHashMap heldBySeat = new Int2IntOpenHashMap();
-  private final long roomBytes;
-  private long held;
+  private final ConfirmationRoom room = new ConfirmationRoom();
+  private final ConfirmationRoom roomForScores = new ConfirmationRoom();
   private long horizonMillis = NEVER;
   private @Nullable Prefix nextToSweep;
 
-  ConfirmationTable(long roomBytes) {
-    this.roomBytes = roomBytes;
+  /** Until then it has no room. What it holds stays until it expires. */
+  void resize(long bytes, int seats) {
+    room.resize(bytes / 2, seats);
+    roomForScores.resize(bytes / 2, seats);
   }
 
-  /** Whether every node would keep so many more of that seat. */
-  boolean mayAcknowledge(int seat, int confirmations, int seatCount) {
-    return takenBytes() < roomBytes / 2
-        || heldBySeat.get(seat) + confirmations <= shareOf(seatCount) / 2;
+  ConfirmationRoom roomForScores() {
+    return roomForScores;
   }
 
-  Filing add(Prefix prefix, int seat, Stance stance, long stampMillis, int seatCount) {
-    if (takenBytes() >= roomBytes && heldBySeat.get(seat) >= shareOf(seatCount)) {
+  /** Whether every node would keep so many more of that seat, each on a new prefix. */
+  boolean mayAcknowledge(int seat, int confirmations) {
+    long bytes = (long) confirmations * (PREFIX_BYTES + CONFIRMATION_BYTES);
+    return room.fitsWellInShare(seat, bytes)
+        || (room.fitsWellInCommon(seat, bytes)
+            && roomForScores.fitsWellInCommon(seat, (long) confirmations * SCORED_BYTES));
+  }
+
+  /** The first to confirm a prefix pays for it. */
+  Filing add(Prefix prefix, int seat, Stance stance, long stampMillis) {
+    Confirmers confirmers = of(prefix);
+    boolean isFirst = confirmers.count() == 0;
+    int bytes =
+        confirmers.has(seat, stance) ? 0 : CONFIRMATION_BYTES + (isFirst ? PREFIX_BYTES : 0);
+    if (!room.fits(seat, bytes)) {
       return Filing.NO_ROOM;
     }
-    if (!opened(prefix).add(seat, stance, stampMillis)) {
-      return Filing.REPEAT;
+    room.charge(seat, bytes);
+    if (isFirst) {
+      confirmers.chargeTo(seat);
+      byPrefix.put(prefix, confirmers);
     }
-    count(seat, 1);
-    return Filing.NEW;
+    Opened known = recent[placeOf(prefix)];
+    if (known == null || !known.prefix.equals(prefix)) {
+      recent[placeOf(prefix)] = new Opened(prefix, confirmers);
+    }
+    return confirmers.add(seat, stance, stampMillis) ? Filing.NEW : Filing.REPEAT;
   }
 
   Confirmers of(Prefix prefix) {
@@ -84,8 +99,12 @@ final class ConfirmationTable {
     return byPrefix.higherKey(prefix);
   }
 
-  /** Drops some of what is stamped before the horizon, and tells whether there is more. */
-  boolean expire(long nextHorizonMillis) {
+  /**
+   * Drops some of what is stamped before the horizon, and tells whether there is more.
+   *
+   * @param onGone is told of each prefix that has no confirmation left
+   */
+  boolean expire(long nextHorizonMillis, Consumer<Prefix> onGone) {
     if (nextToSweep == null && nextHorizonMillis > horizonMillis) {
       horizonMillis = nextHorizonMillis;
       nextToSweep = first();
@@ -94,37 +113,32 @@ final class ConfirmationTable {
       Prefix prefix = nextToSweep;
       Confirmers confirmers = of(prefix);
       work += WORK_PER_PREFIX + confirmers.count() / WorkBudget.GLANCES_PER_WORK;
-      confirmers.dropBefore(horizonMillis, seat -> count(seat, -1));
+      confirmers.dropBefore(horizonMillis, seat -> room.charge(seat, -CONFIRMATION_BYTES));
+      int payer = confirmers.payer();
+      if (!confirmers.has(payer, Stance.ATTACK) && !confirmers.has(payer, Stance.CLEAR)) {
+        passOnTheCharge(confirmers);
+      }
       if (confirmers.count() == 0) {
         byPrefix.remove(prefix);
         recent[placeOf(prefix)] = null;
+        onGone.accept(prefix);
       }
       nextToSweep = after(prefix);
     }
     return nextToSweep != null;
   }
 
-  private void count(int seat, int change) {
-    heldBySeat.addTo(seat, change);
-    held += change;
-  }
-
-  private long takenBytes() {
-    return (long) byPrefix.size() * PREFIX_BYTES + held * CONFIRMATION_BYTES;
-  }
-
-  /** In confirmations. A seat keeps so many even when the room is full. */
-  private long shareOf(int seatCount) {
-    return Math.max(LEAST_SHARE, roomBytes / SHARED_BYTES / seatCount);
-  }
-
-  private Confirmers opened(Prefix prefix) {
-    Opened known = recent[placeOf(prefix)];
-    if (known == null || !known.prefix.equals(prefix)) {
-      known = new Opened(prefix, byPrefix.computeIfAbsent(prefix, _ -> new Confirmers()));
-      recent[placeOf(prefix)] = known;
+  /** Otherwise a liar's repeats would keep a prefix at the cost of the seat that was first. */
+  private void passOnTheCharge(Confirmers confirmers) {
+    room.charge(confirmers.payer(), -PREFIX_BYTES);
+    if (confirmers.count() > 0) {
+      confirmers.chargeTo(room.payerAmong(confirmers));
+      if (room.fits(confirmers.payer(), PREFIX_BYTES)) {
+        room.charge(confirmers.payer(), PREFIX_BYTES);
+      } else {
+        confirmers.dropBefore(Long.MAX_VALUE, seat -> room.charge(seat, -CONFIRMATION_BYTES));
+      }
     }
-    return known.confirmers;
   }
 
   private int placeOf(Prefix prefix) {

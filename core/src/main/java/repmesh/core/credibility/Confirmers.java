@@ -24,14 +24,30 @@ final class Confirmers {
 
   private long[] packed = new long[1];
   private int count;
+  private int payer;
 
   int count() {
     return count;
   }
 
+  /** The seat that is charged for the prefix. */
+  int payer() {
+    return payer;
+  }
+
+  void chargeTo(int seat) {
+    payer = seat;
+  }
+
+  boolean has(int seat, Stance stance) {
+    long claim = claimOf(seat, stance);
+    int at = firstFrom(claim);
+    return at < count && (packed[at] & ~STAMP_MASK) == claim;
+  }
+
   /** Tells whether it is new. A repeat only moves the stamp on. */
   boolean add(int seat, Stance stance, long stampMillis) {
-    long claim = (stance == Stance.ATTACK ? ATTACK : 0) | (long) seat << STAMP_BITS;
+    long claim = claimOf(seat, stance);
     long confirmation = claim | (stampMillis & STAMP_MASK);
     int at = firstFrom(claim);
     if (at < count && (packed[at] & ~STAMP_MASK) == claim) {
@@ -124,7 +140,11 @@ final class Confirmers {
     return NEVER;
   }
 
-  private int seatAt(int index) {
+  private static long claimOf(int seat, Stance stance) {
+    return (stance == Stance.ATTACK ? ATTACK : 0) | (long) seat << STAMP_BITS;
+  }
+
+  int seatAt(int index) {
     return (int) (packed[index] >>> STAMP_BITS) & SEAT_MASK;
   }
 

@@ -20,6 +20,7 @@ import repmesh.core.evidence.Stance;
 import repmesh.core.evidence.Weights;
 import repmesh.core.host.Every;
 import repmesh.core.host.Timing;
+import repmesh.core.log.EvidenceBudget;
 import repmesh.core.log.PackedEntries;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
@@ -37,7 +38,7 @@ public final class Credibility {
   private final Supplier<Weights> weights;
   private final IntPredicate hasForked;
   private final Salt salt;
-  private final ConfirmationTable table = new ConfirmationTable(ConfirmationTable.ROOM_BYTES);
+  private final ConfirmationTable table = new ConfirmationTable();
   private final OldVerdicts oldVerdicts;
   private final ConfirmedQuorums quorums;
   private final RightVerdicts rights = new RightVerdicts();
@@ -48,6 +49,7 @@ public final class Credibility {
   private record Basis(Roster newest, Weights weights, long debtsVersion) {}
 
   private @Nullable Basis basis;
+  private @Nullable EvidenceBudget budget;
 
   /** The estimator's, and those of late debts. */
   private Int2IntMap estimates = Int2IntMaps.EMPTY_MAP;
@@ -101,12 +103,12 @@ public final class Credibility {
     if (estimator != null && nowMillis - stampMillis > Timing.PROMISE_MILLIS / 2) {
       estimator.unsettle(nowMillis);
     }
+    fitTo(roster);
     for (int i = 0; i < packed.size(); i++) {
       if (!packed.kind(i).isVerdict()) {
         Entry entry = packed.get(i);
         Stance stance = entry.kind() == Kind.CONFIRM_ATTACK ? Stance.ATTACK : Stance.CLEAR;
-        if (table.add(entry.prefix(), seat, stance, stampMillis, roster.seatCount())
-                != Filing.NO_ROOM
+        if (table.add(entry.prefix(), seat, stance, stampMillis) != Filing.NO_ROOM
             && estimator != null) {
           estimator.confirmed(entry.prefix(), nowMillis);
         }
@@ -122,8 +124,15 @@ public final class Credibility {
       return true;
     }
     evidence.worker().finish();
-    return table.mayAcknowledge(
-        roster.rows().get(reporter).seat(), confirmations, roster.seatCount());
+    fitTo(roster);
+    return table.mayAcknowledge(roster.rows().get(reporter).seat(), confirmations);
+  }
+
+  private void fitTo(Roster roster) {
+    if (budget == null || !budget.isOf(roster)) {
+      budget = new EvidenceBudget(roster);
+      table.resize(budget.confirmationBytes(), roster.listed().size());
+    }
   }
 
   /** The prefix has just been blocked or lifted, so its verdicts must answer for that. */
@@ -163,9 +172,10 @@ public final class Credibility {
    */
   public boolean step(long nowMillis, boolean isWhole) {
     evidence.worker().finish();
-    boolean isExpiring = table.expire(evidence.horizonMillis());
+    boolean isExpiring = table.expire(evidence.horizonMillis(), this::expired);
     if (!isWhole) {
       estimator = null;
+      table.roomForScores().clear();
       return isExpiring;
     }
     var present = new Basis(directory.get().roster(), weights.get(), certified.version());
@@ -185,6 +195,12 @@ public final class Credibility {
       estimatePlaces(estimator.seats().shared(), nowMillis);
     }
     return hasMore || isExpiring;
+  }
+
+  private void expired(Prefix prefix) {
+    if (estimator != null) {
+      estimator.expired(prefix);
+    }
   }
 
   /** Every confirmation heard by this time has been scored, or NEVER. Evidence waits for it. */

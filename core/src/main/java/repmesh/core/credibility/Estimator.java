@@ -115,6 +115,12 @@ final class Estimator {
     }
   }
 
+  /** The prefix has left the table. */
+  void expired(Prefix prefix) {
+    outcomes.expired(prefix);
+    opinions.expired(prefix);
+  }
+
   /** Does a few milliseconds of scoring, and tells whether there is more to do now. */
   boolean step(long nowMillis) {
     meshRanIn(Minutes.of(nowMillis));

@@ -31,7 +31,7 @@ final class Opinions {
   private final Outcomes outcomes;
   private final PrefixQueue queue;
 
-  /** No more than the table has had in 25 minutes, with no more claims than they had verdicts. */
+  /** They are kept for 25 minutes, and charged to the table's room for scores. */
   private final SaltedMap<Prefix, SparseClaims> byPrefix;
 
   private final Int2ObjectMap<Opinion> bySeat = new Int2ObjectOpenHashMap<>();
@@ -84,6 +84,13 @@ final class Opinions {
 
   void confirmed(Prefix prefix, long heardMillis) {
     queue.add(prefix, heardMillis);
+  }
+
+  /** Nobody pays for its place in the queue any more, unless it has claims. */
+  void expired(Prefix prefix) {
+    if (!byPrefix.containsKey(prefix)) {
+      queue.remove(prefix);
+    }
   }
 
   /** A quorum has judged more of the prefix. */
@@ -176,7 +183,8 @@ final class Opinions {
     var next =
         new SparseClaims(
             prefix, before, current, evidence, outcomes.on(prefix), seats, keptFromMillis);
-    if (before == null || !next.isLike(before)) {
+    if ((before == null || !next.isLike(before))
+        && next.takesRoomOf(before, table.roomForScores())) {
       if (before != null) {
         byPrefix.remove(prefix);
         outdate(before, sinceMillis);
@@ -190,7 +198,7 @@ final class Opinions {
         byPrefix.put(prefix, next);
       }
     }
-    return next.size() == 0 && current.count() == 0 ? -1 : next.work();
+    return current.count() == 0 && !byPrefix.containsKey(prefix) ? -1 : next.work();
   }
 
   private void outdate(SparseClaims claims, long sinceMillis) {

@@ -22,6 +22,11 @@ final class Outcomes {
   /** A verdict may be stamped a little after it was given, and clocks differ. */
   static final long SLACK_MILLIS = 5_000;
 
+  /** With its place in the map and the queue, and its quorum, which is kept twice as long. */
+  private static final int PREFIX_BYTES = 560;
+
+  private static final int SCORE_BYTES = 9;
+
   /** Receives scores. */
   interface Scorers {
     /** For claims of that account, on a prefix whose newest confirmation has that stamp. */
@@ -33,6 +38,8 @@ final class Outcomes {
     final ScoredClaims verdicts = new ScoredClaims();
     private final ScoredClaims confirmations = new ScoredClaims();
     private Confirmed seen = new Confirmed(NEVER, NEVER);
+    private int payer;
+    private int chargedBytes;
 
     /** When one last confirmed that, or NEVER. */
     long quorumMillis(Stance stance) {
@@ -101,6 +108,13 @@ final class Outcomes {
     }
   }
 
+  /** Nobody pays for its place in the queue any more, unless it has scores. */
+  void expired(Prefix prefix) {
+    if (!judged.containsKey(prefix)) {
+      queue.remove(prefix);
+    }
+  }
+
   void unsettle(long nowMillis) {
     queue.unsettle(nowMillis);
   }
@@ -128,8 +142,14 @@ final class Outcomes {
     work = confirmers.count();
     Judged scored = Objects.requireNonNullElseGet(judged.remove(prefix), Judged::new);
     int firstOpen = Slots.firstOpen(evidence.horizonMillis());
+    ConfirmationRoom room = table.roomForScores();
     if (confirmers.count() == 0 && !mayBeFoundAgain(prefix, scored.verdicts, firstOpen)) {
+      room.charge(scored.payer, -scored.chargedBytes);
       return -1;
+    }
+    // A prefix that has scores keeps them, or it would give them again. Liars alone give it none.
+    if (scored.chargedBytes == 0 && !room.fits(room.payerAmong(confirmers), PREFIX_BYTES)) {
+      return work;
     }
     judged.put(prefix, scored);
     var confirmed =
@@ -159,6 +179,11 @@ final class Outcomes {
               firstOpen,
               scorers.of(Account.CONFIRMATIONS, newestMillis));
     }
+    room.charge(scored.payer, -scored.chargedBytes);
+    scored.payer = confirmers.count() == 0 ? scored.payer : room.payerAmong(confirmers);
+    scored.chargedBytes =
+        PREFIX_BYTES + SCORE_BYTES * (scored.verdicts.size() + scored.confirmations.size());
+    room.charge(scored.payer, scored.chargedBytes);
     return work;
   }
 

@@ -98,6 +98,11 @@ final class PrefixQueue {
     dueMillis = 0;
   }
 
+  void remove(Prefix prefix) {
+    waiting.remove(prefix);
+    judged.remove(prefix);
+  }
+
   /** A page has come late, or the says have changed, which may concern any prefix. */
   void unsettle(long nowMillis) {
     unsettledMillis = nowMillis;

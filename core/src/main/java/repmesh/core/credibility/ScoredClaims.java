@@ -26,10 +26,17 @@ final class ScoredClaims {
     void add(long score, int lag, int sign);
   }
 
-  /** Sorted. */
-  private long[] scores = {};
+  private static final long[] NO_SCORES = {};
+  private static final byte[] NO_LAGS = {};
 
-  private byte[] lags = {};
+  /** Sorted. */
+  private long[] scores = NO_SCORES;
+
+  private byte[] lags = NO_LAGS;
+
+  int size() {
+    return scores.length;
+  }
 
   /** Tells whether the scores have changed. */
   boolean merge(long[] found, Seats seats, int firstOpen, Scorer scorer) {

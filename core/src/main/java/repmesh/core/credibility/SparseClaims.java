@@ -25,7 +25,17 @@ final class SparseClaims {
   private static final long STAMP_MASK = (1L << STAMP_BITS) - 1;
   private static final Stance[] SIDES = Stance.values();
 
-  private final Confirmers confirmers;
+  /** With its place in the map and the queue, and what its seats' lists keep of an earlier one. */
+  private static final int BYTES = 560;
+
+  /** With its place in its seat's lists. */
+  private static final int CLAIM_BYTES = 32;
+
+  private static final int CONFIRMER_BYTES = 12;
+  private static final long[] NO_CLAIMS = {};
+  private static final Confirmers NO_CONFIRMERS = new Confirmers();
+
+  private Confirmers confirmers;
 
   // By side: the stamps between which it was confirmed.
   private final long[] confirmedFromMillis = {Long.MAX_VALUE, Long.MAX_VALUE};
@@ -35,7 +45,7 @@ final class SparseClaims {
   private final long[] excusedUntilMillis = {NEVER, NEVER};
 
   /** Pairs: a seat and a side with its first stamp, and the same with its last. */
-  private long[] claims = {};
+  private long[] claims = NO_CLAIMS;
 
   /** By side, the confirmers that have a say among {@link #sayingAmong}. */
   private final int[][] saying = new int[2][];
@@ -109,9 +119,33 @@ final class SparseClaims {
         && confirmers.isLike(other.confirmers);
   }
 
+  /** Tells whether a confirmer has room for it in place of the other, and then charges that one. */
+  boolean takesRoomOf(@Nullable SparseClaims before, ConfirmationRoom room) {
+    if (before != null) {
+      room.charge(before.confirmers.payer(), -before.bytes());
+    }
+    if (size() == 0) {
+      return true;
+    }
+    confirmers.chargeTo(room.payerAmong(confirmers));
+    boolean fits =
+        room.fits(confirmers.payer(), bytes()) || (before != null && bytes() <= before.bytes());
+    SparseClaims kept = fits ? this : before;
+    if (kept != null) {
+      room.charge(kept.confirmers.payer(), kept.bytes());
+    }
+    return fits;
+  }
+
+  private long bytes() {
+    return BYTES + (long) size() * CLAIM_BYTES + (long) confirmers.count() * CONFIRMER_BYTES;
+  }
+
   void replace() {
     isReplaced = true;
-    claims = new long[0];
+    claims = NO_CLAIMS;
+    confirmers = NO_CONFIRMERS;
+    Arrays.fill(saying, null);
   }
 
   boolean isReplaced() {

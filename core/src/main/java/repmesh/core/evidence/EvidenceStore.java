@@ -239,9 +239,10 @@ public final class EvidenceStore {
     int filed = filer.file(source, stampMillis, entries);
     // To file a page twice changes no tally, but it would count twice toward the share.
     boolean isNew = source == reporter && !hasLoaded(reporter, number);
-    retention.add(reporter, stampMillis, isNew ? filed : 0);
+    // Entries that are not filed spend the quota too.
+    retention.add(reporter, stampMillis, isNew ? entries.size() : 0);
     if (writer != null) {
-      writer.filed(reporter, number, stampMillis, filed, entries);
+      writer.filed(reporter, number, stampMillis, entries.size(), entries);
       if (writer.listedBytes() > MOST_LISTED_BYTES) {
         beginRound();
       }

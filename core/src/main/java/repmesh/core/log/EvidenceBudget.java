@@ -37,6 +37,11 @@ public final class EvidenceBudget {
   /** For verdicts that have expired or are not sealed, and for the posts on their way. */
   private static final int SPARE_ONE_IN = 12;
 
+  private static final int EVIDENCE_PER_CONFIRMATION_BYTE = 5;
+
+  /** Any seat of a calm mesh can then post its largest request. */
+  private static final long LEAST_CONFIRMATION_BYTES = 24L << 20;
+
   // What the evidence takes. Only a prefix with enough verdicts to be news has a record.
   private static final int VERDICT_BYTES = 4;
   private static final int PAGE_BYTES = 8;
@@ -84,6 +89,12 @@ public final class EvidenceBudget {
   /** What each node must have. It is more than the roster states, if that is too little for any. */
   public long bytes() {
     return bytes;
+  }
+
+  /** What confirmations and their scores may take at each node, beside {@link #bytes}. */
+  public long confirmationBytes() {
+    return Math.max(
+        LEAST_CONFIRMATION_BYTES, bytesToFill(Long.MAX_VALUE) / EVIDENCE_PER_CONFIRMATION_BYTE);
   }
 
   /**

@@ -2,52 +2,80 @@ package repmesh.core.credibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.evidence.Stance;
+import repmesh.core.log.EvidenceBudget;
 import repmesh.core.log.entry.Prefix;
 
 class ConfirmationTableTest {
   private static final int SEATS = 7;
 
+  private final ConfirmationTable table = new ConfirmationTable();
   private int nextPrefix;
 
   @Test
   void oneSeatOfThreeThousandCanConfirmAWholeBotnet() {
-    var table = new ConfirmationTable(ConfirmationTable.ROOM_BYTES);
-    assertThat(kept(table, 0, 400_000, 3_000)).isEqualTo(400_000);
-    assertThat(table.mayAcknowledge(0, 10_000, 3_000)).isTrue();
+    table.resize(new EvidenceBudget(Observer.roster(3_000)).confirmationBytes(), 3_000);
+
+    assertThat(kept(0, 400_000)).isEqualTo(400_000);
+    assertThat(table.mayAcknowledge(0, 10_000)).isTrue();
   }
 
   @Test
   void aNodeRefusesLongBeforeAnyDropsAndUntilThereIsRoomAgain() {
-    var table = new ConfirmationTable(4 << 20);
-    while (table.mayAcknowledge(0, 100, SEATS)) {
-      assertThat(kept(table, 0, 100, SEATS)).isEqualTo(100);
+    table.resize(32 << 20, SEATS);
+    while (table.mayAcknowledge(0, 100)) {
+      assertThat(kept(0, 100)).isEqualTo(100);
     }
-    assertThat(kept(table, 0, 4_000, SEATS)).isEqualTo(4_000);
+    assertThat(kept(0, 4_000)).isEqualTo(4_000);
 
-    for (boolean hasMore = true; hasMore; ) {
-      hasMore = table.expire(2);
-    }
-    assertThat(table.mayAcknowledge(0, 100, SEATS)).isTrue();
+    expire(2);
+    assertThat(table.mayAcknowledge(0, 100)).isTrue();
   }
 
   @Test
   void aFloodIsBoundedAndLeavesTheOthersTheirShares() {
-    var table = new ConfirmationTable(4 << 20);
-    assertThat(kept(table, 6, 20_000, SEATS)).isLessThan(11_000);
+    table.resize(8 << 20, SEATS);
 
-    assertThat(table.mayAcknowledge(0, 500, SEATS)).isTrue();
-    assertThat(table.mayAcknowledge(0, 1_000, SEATS)).isFalse();
-    assertThat(kept(table, 0, 1_000, SEATS)).isEqualTo(1_000);
+    assertThat(kept(6, 20_000)).isLessThan(11_000);
+    assertThat(table.mayAcknowledge(0, 500)).isTrue();
+    assertThat(table.mayAcknowledge(0, 1_000)).isFalse();
+    for (int seat = 0; seat < 6; seat++) {
+      assertThat(kept(seat, 1_000)).isEqualTo(1_000);
+    }
   }
 
-  private int kept(ConfirmationTable table, int seat, int confirmations, int seats) {
+  @Test
+  void aLiarsRepeatsKeepNoPrefixAtTheCostOfTheSeatThatWasFirst() {
+    table.resize(8 << 20, SEATS);
+    assertThat(kept(0, 1_000)).isEqualTo(1_000);
+    IntStream.range(0, 1_000).forEach(it -> table.add(prefix(it), 6, Stance.ATTACK, 5));
+    IntStream.range(10_000, 30_000).forEach(it -> table.add(prefix(it), 6, Stance.ATTACK, 5));
+
+    expire(2);
+
+    assertThat(table.mayAcknowledge(0, 500)).isTrue();
+    assertThat(table.of(prefix(999)).count()).isZero();
+    assertThat(kept(0, 1_000)).isEqualTo(1_000);
+  }
+
+  private void expire(long horizonMillis) {
+    for (boolean hasMore = true; hasMore; ) {
+      hasMore = table.expire(horizonMillis, _ -> {});
+    }
+  }
+
+  private int kept(int seat, int confirmations) {
     int kept = 0;
     for (int i = 0; i < confirmations; i++) {
-      var filing = table.add(Prefix.v4(nextPrefix++ << 8, 24), seat, Stance.ATTACK, 1, seats);
+      var filing = table.add(prefix(nextPrefix++), seat, Stance.ATTACK, 1);
       kept += filing == ConfirmationTable.Filing.NEW ? 1 : 0;
     }
     return kept;
+  }
+
+  private static Prefix prefix(int number) {
+    return Prefix.v4(number << 8, 24);
   }
 }

@@ -74,6 +74,10 @@ final class Observer {
     return credibility;
   }
 
+  long horizonMillis() {
+    return evidence.horizonMillis();
+  }
+
   void tell(int reporter, Kind kind, int first, int count) {
     hear(new Told(reporter, nowMillis, kind, first, count));
   }

@@ -133,6 +133,21 @@ class RoomForLiarsTest {
   }
 
   @Test
+  void entriesThatAreNotFiledSpendTheQuotaToo() {
+    EvidenceStore store = store();
+    int beyond = (int) budget.shareOf(0) + 1;
+    var confirmation = new Entry(Kind.CONFIRM_ATTACK, prefix(0), Category.OTHER, Entry.CERTAIN);
+    store.file(0, START_MILLIS, Collections.nCopies(beyond - 1, confirmation));
+    store.file(1, START_MILLIS, Collections.nCopies(beyond, confirmation));
+    var unsure = new Entry(Kind.ATTACK, prefix(0), Category.SCAN, 0);
+    store.file(2, START_MILLIS, Collections.nCopies(beyond, unsure));
+
+    var flooders = new ArrayList<Integer>();
+    store.forEachFlooder(flooders::add);
+    assertThat(flooders).containsExactly(1, 2);
+  }
+
+  @Test
   void moreThanTheUsualLoadOfAllCostsTheOldestVerdictsAndIsMarked() {
     EvidenceStore store = store();
     store.limitTo(4 << 20);

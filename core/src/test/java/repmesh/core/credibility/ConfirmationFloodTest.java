@@ -1,0 +1,78 @@
+package repmesh.core.credibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.log.entry.Kind.ATTACK;
+import static repmesh.core.log.entry.Kind.CONFIRM_ATTACK;
+import static repmesh.core.log.entry.Kind.CONFIRM_BENIGN;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import repmesh.core.evidence.EvidenceStore;
+import repmesh.core.log.EvidenceBudget;
+import repmesh.core.roster.Roster;
+
+/** Seats 9 and 10 are liars, and keep to their quota. */
+class ConfirmationFloodTest {
+  private static final long ROOM_BYTES = 24 << 20;
+  private static final int FLOOD = 40_000;
+
+  private final Roster roster =
+      Observer.roster(11).set(Map.of(EvidenceBudget.SETTING, List.of("120")));
+  private final Observer node = new Observer(roster);
+
+  @Test
+  void fillingAfterFillingFitsInTheRoomAndSoDoesAStart() throws IllegalAccessException {
+    for (int filling = 0; filling < 3; filling++) {
+      flood(filling);
+      node.passSeconds(5);
+      assertItFits();
+      node.passMinutes(filling < 2 ? 13 : 0);
+    }
+    node.restartAfterMinutes(0);
+    node.passSeconds(5);
+    assertItFits();
+  }
+
+  @Test
+  void confirmationsThatExpireAtOnceLeaveNothingBehind() throws IllegalAccessException {
+    node.passMinutes(13);
+    for (int minute = 0; minute < 16; minute++) {
+      long stampMillis = node.horizonMillis() + 1;
+      node.hear(new Observer.Told(10, stampMillis, CONFIRM_ATTACK, minute * 15_000, 15_000));
+      node.passMinutes(1);
+    }
+    assertThat(LiveBytes.of(node.credibility(), EvidenceStore.class)).isLessThan(ROOM_BYTES / 4);
+  }
+
+  @Test
+  void theOthersStillSinkTheFloodersByQuorumAndOneByOne() {
+    flood(0);
+    node.passSeconds(5);
+
+    node.tell(9, ATTACK, 1_000_000, 200);
+    node.tellAll(0, 3, CONFIRM_BENIGN, 1_000_000, 200);
+    node.tell(10, ATTACK, 2_000_000, 180);
+    for (int seat = 0; seat < 9; seat++) {
+      node.tell(seat, CONFIRM_BENIGN, 2_000_000 + 20 * seat, 20);
+    }
+    node.passSeconds(5);
+
+    assertThat(node.credibilityOf(9)).isLessThan(0.01);
+    assertThat(node.credibilityOf(10)).isLessThan(0.01);
+  }
+
+  private void flood(int filling) {
+    for (int liar = 9; liar < 11; liar++) {
+      int first = (2 * filling + liar - 9) * FLOOD;
+      node.tell(liar, ATTACK, first, FLOOD);
+      node.tell(liar, CONFIRM_BENIGN, first, FLOOD);
+    }
+  }
+
+  /** The shares of the nine others are free. */
+  private void assertItFits() throws IllegalAccessException {
+    assertThat(LiveBytes.of(node.credibility(), EvidenceStore.class))
+        .isLessThan(ROOM_BYTES - ROOM_BYTES / 2 * 9 / 11);
+  }
+}
