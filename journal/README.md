@@ -103,6 +103,7 @@ Folders:
 - [An honest seat's weight must not hang on the order of its outcomes](order-of-outcomes.md): *partly replaced by [opinions-from-the-set](opinions-from-the-set.md)*
 - [Credibility without private state](certified-debts.md)
 - [Credibility: learning from few confirmers without giving liars a lever](credibility.md): *partly replaced by [certified-debts](certified-debts.md) and [opinions-from-the-set](opinions-from-the-set.md)*
+- [Liars who repeat the truth](echoed-confirmations.md)
 - [One rule for weights](one-rule-for-weights.md)
 - [Opinions follow from the set, and no table forgets a lie](opinions-from-the-set.md)
 - [Opinions stay, under a cap that liars cannot fill](opinions-stay.md): *partly replaced by [opinions-from-the-set](opinions-from-the-set.md)*

@@ -301,6 +301,8 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [closing-revives-lifted-block: a node that had missed a change took its history in two parts](closing-revives-lifted-block.md)
 - [cold-search-stalls-core: a search of old days held up the core](cold-search-stalls-core.md)
 - [confirmations-dropped](confirmations-dropped.md)
+- [One seat's confirmations made every node run out of memory](confirmations-kill-every-node.md)
+- [Many confirmed prefixes stalled every node once a minute](confirmations-stall-every-minute.md)
 - [console-strikes-live-block](console-strikes-live-block.md)
 - [copy-hides-honeypot](copy-hides-honeypot.md)
 - [copytruncate](copytruncate.md)
@@ -320,6 +322,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [disputed-outage-hides-watches](disputed-outage-hides-watches.md)
 - [download-from-high-port](download-from-high-port.md)
 - [A dropped draft set a node's rules](dropped-draft-sets-rules.md)
+- [Liars chose which outcomes count](echoed-errors-sink-honest-seat.md)
 - [emptied-while-running: receipts for pages in a deleted file](emptied-while-running.md)
 - [empty-log-has-no-bookmark](empty-log-has-no-bookmark.md)
 - [ended-allow-hides-attack](ended-allow-hides-attack.md)
@@ -595,6 +598,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [restart-unmarks-waiting-lift](restart-unmarks-waiting-lift.md)
 - [restated-local-lost: a restated verdict made no local block](restated-local-lost.md)
 - [restored-backup-ignored: a backup beside a newer store was never read](restored-backup-ignored.md)
+- [retention-deletes-unarchived: a quiet log was deleted, and reached no archive](retention-deletes-unarchived.md)
 - [retire-while-fetching: a roster took a log's only copies while its other holders fetched](retire-while-fetching.md)
 - [retired-as-a-cut-begins: a retired author was taken to have stopped](retired-as-a-cut-begins.md)
 - [A retired site lost its last entries](retired-site-loses-entries.md)
@@ -615,6 +619,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [rotten-claim-drops-all-blocks](rotten-claim-drops-all-blocks.md)
 - [A damaged list of receipts ended a read](rotten-kept-pages-ends-read.md)
 - [rotten-policy-passes-for-empty](rotten-policy-passes-for-empty.md)
+- [rotten-request-keys-bar-start: one flipped bit barred every start](rotten-request-keys-bar-start.md)
 - [rotten-value-forgotten: the scrub dropped a rotten value](rotten-value-forgotten.md)
 - [row-marks-dropped](row-marks-dropped.md)
 - [rule-change](rule-change.md)

@@ -40,7 +40,8 @@ final class CertifiedOutcomes {
       Comparator.comparing(Finding.Confirmed::prefix)
           .thenComparingLong(Finding.Confirmed::millis)
           .thenComparingLong(Finding.Confirmed::fromMillis)
-          .thenComparing(Finding.Confirmed::truth);
+          .thenComparing(Finding.Confirmed::truth)
+          .thenComparing(Finding.Confirmed::isNarrow);
 
   private final NavigableMap<Finding.Confirmed, Long> statedMillis = new TreeMap<>(BY_PREFIX);
   private final NavigableSet<Finding.Confirmed> newestFirst =
@@ -63,6 +64,7 @@ final class CertifiedOutcomes {
   CertifiedOutcomes(Rules rules, Credibility credibility) {
     seen = credibility.quorums();
     scores = credibility.lateScores();
+    scores.findErrorsOnlyUnder(part -> wideMillisOver(part) != Long.MAX_VALUE);
     restateMillis = restateMillis(rules);
   }
 
@@ -82,6 +84,7 @@ final class CertifiedOutcomes {
    */
   Stream<LateOutcome> outcomes() {
     return statedMillis.keySet().stream()
+        .filter(it -> !it.isNarrow() || !hasWidened(it))
         .map(CertifiedOutcomes::outcomeOf)
         .filter(outcome -> !outcome.wasPromptFor(outcome.fromMillis()))
         .flatMap(it -> it.truth() == Stance.CLEAR ? Stream.of(it.leadIn(), it) : Stream.of(it));
@@ -104,7 +107,7 @@ final class CertifiedOutcomes {
         ? turnMillis - stated >= restateMillis
         : statedMillis.size() - judging < MOST_HELD
             && finding.millis() > rememberedMillis
-            && finding.millis() > lastMillis(finding.prefix()) + Timing.PROMISE_MILLIS;
+            && finding.millis() > lastMillisBefore(finding) + Timing.PROMISE_MILLIS;
   }
 
   Stream<Finding> toClaim(long turnMillis) {
@@ -207,7 +210,7 @@ final class CertifiedOutcomes {
   /** A verdict that agrees with a quorum of the last minutes is not wrong if the prefix changes. */
   private Finding.Confirmed finding(ConfirmedQuorums.Seen own, long millis) {
     long afterMillis = Math.max(millis - LateOutcome.DAY_MILLIS, rememberedMillis);
-    Finding.Confirmed last = lastOn(own.prefix());
+    Finding.Confirmed last = lastBefore(own.prefix(), own.truth(), own.isNarrow());
     if (last != null && last.millis() >= afterMillis) {
       afterMillis =
           last.truth() == own.truth()
@@ -215,17 +218,51 @@ final class CertifiedOutcomes {
               : Math.min(millis, last.millis() + ConfirmedQuorums.CHANGE_MILLIS);
     }
     return new Finding.Confirmed(
-        own.truth(), own.prefix(), (own.isChange() ? millis : afterMillis) + 1, millis);
+        own.truth(),
+        own.prefix(),
+        (own.isChange() ? millis : afterMillis) + 1,
+        millis,
+        own.isNarrow());
   }
 
-  private long lastMillis(Prefix prefix) {
-    Finding.Confirmed last = lastOn(prefix);
+  private long lastMillisBefore(Finding.Confirmed next) {
+    Finding.Confirmed last = lastBefore(next.prefix(), next.truth(), next.isNarrow());
     return last == null ? NEVER : last.millis();
   }
 
-  private Finding.@Nullable Confirmed lastOn(Prefix prefix) {
+  /** A wide quorum covers the time of narrow ones again, or liars could take it with those. */
+  private Finding.@Nullable Confirmed lastBefore(Prefix prefix, Stance truth, boolean isNarrow) {
     Finding.Confirmed last =
         statedMillis.floorKey(new Finding.Confirmed(Stance.ATTACK, prefix, 0, Long.MAX_VALUE));
-    return last != null && last.prefix().equals(prefix) ? last : null;
+    for (; last != null && last.prefix().equals(prefix); last = statedMillis.lowerKey(last)) {
+      if (isNarrow
+          || !last.isNarrow()
+          || last.truth() != truth
+          || last.fromMillis() > last.millis()) {
+        return last;
+      }
+    }
+    return null;
+  }
+
+  /** Whether more seats joined it within minutes, so that a wide quorum has taken its place. */
+  private boolean hasWidened(Finding.Confirmed narrow) {
+    return wideMillisOver(outcomeOf(narrow)) <= narrow.millis() + ConfirmedQuorums.PROMPT_MILLIS;
+  }
+
+  /** The time of the first wide quorum that agrees and reaches back to it, or the highest long. */
+  private long wideMillisOver(LateOutcome part) {
+    Prefix prefix = part.prefix();
+    Finding.Confirmed next =
+        statedMillis.ceilingKey(
+            new Finding.Confirmed(Stance.ATTACK, prefix, NEVER, part.toMillis()));
+    for (; next != null && next.prefix().equals(prefix); next = statedMillis.higherKey(next)) {
+      if (!next.isNarrow()
+          && next.truth() == part.truth()
+          && next.fromMillis() <= part.toMillis()) {
+        return next.millis();
+      }
+    }
+    return Long.MAX_VALUE;
   }
 }

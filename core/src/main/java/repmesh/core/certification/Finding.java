@@ -49,8 +49,15 @@ public sealed interface Finding {
   /**
    * A quorum confirmed the prefix at this time, and no earlier one judges verdicts since {@code
    * fromMillis}.
+   *
+   * @param isNarrow whether it may owe its quorum to liars. It then only bears verdicts out
    */
-  record Confirmed(Stance truth, Prefix prefix, long fromMillis, long millis) implements Finding {}
+  record Confirmed(Stance truth, Prefix prefix, long fromMillis, long millis, boolean isNarrow)
+      implements Finding {
+    Confirmed(Stance truth, Prefix prefix, long fromMillis, long millis) {
+      this(truth, prefix, fromMillis, millis, false);
+    }
+  }
 
   /** Quorums promptly confirmed so many verdicts of that period, of each seat from the first. */
   record Rights(Period period, int firstSeat, List<Integer> counts) implements Finding {
@@ -81,7 +88,11 @@ public sealed interface Finding {
       case 3 -> new Progress(in.number());
       case 4 ->
           new Confirmed(
-              in.flag() ? Stance.ATTACK : Stance.CLEAR, Prefix.read(in), in.number(), in.number());
+              in.flag() ? Stance.ATTACK : Stance.CLEAR,
+              Prefix.read(in),
+              in.number(),
+              in.number(),
+              in.remaining() > 0 && in.flag());
       case 5 ->
           new Rights(
               new Period(in.integer(), in.flag()),
@@ -112,12 +123,20 @@ public sealed interface Finding {
         to.u8(3);
         out.number(millis);
       }
-      case Confirmed(Stance truth, Prefix prefix, long fromMillis, long millis) -> {
+      case Confirmed(
+              Stance truth,
+              Prefix prefix,
+              long fromMillis,
+              long millis,
+              boolean isNarrow) -> {
         to.u8(4);
         out.flag(truth == Stance.ATTACK);
         prefix.write(out);
         out.number(fromMillis);
         out.number(millis);
+        if (isNarrow) {
+          out.flag(true);
+        }
       }
       case Rights(Period period, int firstSeat, List<Integer> counts) -> {
         to.u8(5);

@@ -3,6 +3,7 @@ package repmesh.core.credibility;
 import static repmesh.core.host.Timing.NEVER;
 
 import java.util.BitSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.evidence.EvidenceStore;
@@ -24,8 +25,10 @@ public final class ConfirmedQuorums {
    * Confirmations from this time on make a quorum.
    *
    * @param oppositeMillis the time of an earlier quorum for the other outcome, or NEVER
+   * @param isNarrow whether it may owe its quorum to liars
    */
-  public record Seen(Prefix prefix, Stance truth, long millis, long oppositeMillis) {
+  public record Seen(
+      Prefix prefix, Stance truth, long millis, long oppositeMillis, boolean isNarrow) {
     public boolean isChange() {
       return oppositeMillis != NEVER;
     }
@@ -70,13 +73,17 @@ public final class ConfirmedQuorums {
     return held != null && held.isDue(nowMillis) ? held.seen : null;
   }
 
-  void saw(Prefix prefix, long attackMillis, long benignMillis) {
+  void saw(Prefix prefix, long attackMillis, long benignMillis, Predicate<Stance> isNarrow) {
     long millis = Math.max(attackMillis, benignMillis);
     Held held = byPrefix.get(prefix);
     long oppositeMillis = Math.min(attackMillis, benignMillis);
-    if (held == null || held.seen.millis != millis || held.seen.oppositeMillis < oppositeMillis) {
-      Stance truth = millis == attackMillis ? Stance.ATTACK : Stance.CLEAR;
-      byPrefix.put(prefix, new Held(new Seen(prefix, truth, millis, oppositeMillis)));
+    Stance truth = millis == attackMillis ? Stance.ATTACK : Stance.CLEAR;
+    var seen = new Seen(prefix, truth, millis, oppositeMillis, isNarrow.test(truth));
+    if (held == null
+        || held.seen.millis != millis
+        || held.seen.oppositeMillis < oppositeMillis
+        || (held.seen.isNarrow && !seen.isNarrow)) {
+      byPrefix.put(prefix, new Held(seen));
     }
   }
 

@@ -5,6 +5,7 @@ import static repmesh.core.host.Timing.NEVER;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import repmesh.core.evidence.Stance;
+import repmesh.core.evidence.Weights;
 
 /**
  * Who confirmed one prefix, which way and when last. There may be a million of these, so a
@@ -138,6 +139,15 @@ final class Confirmers {
       }
     }
     return NEVER;
+  }
+
+  /** Whether those that confirmed the outcome make no quorum if f of them are liars. */
+  boolean areNarrow(Stance stance, Seats seats) {
+    long say = -(long) seats.liarsAtMost() * Weights.FULL;
+    for (int i = 0; i < count; i++) {
+      say += (packed[i] >= ATTACK) == (stance == Stance.ATTACK) ? seats.say(seatAt(i)) : 0;
+    }
+    return !seats.isQuorum(say);
   }
 
   private static long claimOf(int seat, Stance stance) {

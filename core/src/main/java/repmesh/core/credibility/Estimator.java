@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.evidence.EvidenceStore;
+import repmesh.core.evidence.Stance;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Reporter;
 import repmesh.core.table.Salt;
@@ -85,7 +86,7 @@ final class Estimator {
     confirmations = ofConfirmations.ledger();
     outcomes =
         new Outcomes(table, evidence, oldVerdicts, quorums, this::scorer, this::rescored, salt);
-    opinions = new Opinions(table, evidence, outcomes, seats, salt, nowMillis);
+    opinions = new Opinions(table, evidence, outcomes, this::credit, seats, salt, nowMillis);
     nextToQueue = table.first();
     for (int ran : certified.minutesFrom(Minutes.firstOpen(horizonMillis))) {
       meshRanIn(Math.min(ran, Minutes.of(nowMillis)));
@@ -188,7 +189,10 @@ final class Estimator {
         errors(guest != null ? 0 : opinions.debt(seat) - refund(seat) - shared),
         errors(guest != null ? guest.dues() : 0),
         verdicts.lately(seat, true),
-        verdicts.lately(seat, false),
+        Math.max(
+            0,
+            verdicts.lately(seat, false)
+                - opinions.creditsSince(seat, Slots.firstOpen(evidence.horizonMillis()))),
         outcomes.lastMistake(seat));
   }
 
@@ -245,6 +249,11 @@ final class Estimator {
         }
       }
     };
+  }
+
+  private void credit(int seat, int slot, int count) {
+    ScoredClaims.Scorer scorer = phase == Phase.LIVE ? verdicts::add : ofVerdicts.scorer(NEVER);
+    scorer.add(Score.right(seat, Stance.ATTACK, slot), ScoredClaims.UNSHARED, count);
   }
 
   private void rescored(Prefix prefix) {

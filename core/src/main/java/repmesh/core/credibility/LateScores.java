@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import repmesh.core.evidence.Stance;
 import repmesh.core.log.entry.Prefix;
@@ -50,6 +51,9 @@ public final class LateScores {
     long changedMillis;
     boolean counts;
     boolean isExcused;
+
+    /** Whether it only bears verdicts out. */
+    boolean isNarrow;
 
     Stream<JudgedVerdict> all() {
       return verdicts.longStream().mapToObj(JudgedVerdict::decode);
@@ -85,6 +89,7 @@ public final class LateScores {
 
   private final LateDebts debts;
   private List<LateOutcome> quorums = List.of();
+  private Predicate<LateOutcome> findsErrors = _ -> true;
   private boolean isSettled;
 
   LateScores(LateDebts debts) {
@@ -95,6 +100,14 @@ public final class LateScores {
   LateScores(LateDebts debts, NavigableMap<LateOutcome, Verdicts> scores) {
     this.debts = debts;
     this.scores = scores;
+  }
+
+  /**
+   * Of the parts of quorums, from the next {@link #follow} on. Liars can make a narrow quorum of
+   * any one honest confirmation, and so could pick the errors from all that a desk has confirmed.
+   */
+  public void findErrorsOnlyUnder(Predicate<LateOutcome> part) {
+    findsErrors = part;
   }
 
   /** These are in force from now on. Returns their parts, of which none overlap. */
@@ -114,6 +127,11 @@ public final class LateScores {
         score.stands = !score.stands;
         score.changedMillis = nowMillis;
         changing.put(outcome, score);
+      }
+      if (score.stands && score.isNarrow == (outcome.isSigned() || findsErrors.test(outcome))) {
+        count(outcome, score, score.all(), -1);
+        score.isNarrow = !score.isNarrow;
+        count(outcome, score, score.all(), 1);
       }
     });
     scores.entrySet().removeIf(held -> isOver(held.getKey(), held.getValue(), nowMillis));
@@ -272,7 +290,8 @@ public final class LateScores {
         .forEach(held ->
             held.getValue()
                 .all()
-                .filter(it -> isLate(held.getKey(), it))
+                .filter(
+                    it -> isLate(held.getKey(), it) && !(it.isWrong() && held.getValue().isNarrow))
                 .forEach(it -> visitor.accept(held.getKey(), it)));
   }
 
@@ -364,8 +383,10 @@ public final class LateScores {
 
   private static Stream<JudgedVerdict> counted(
       LateOutcome outcome, Verdicts score, Stream<JudgedVerdict> verdicts) {
-    return verdicts.filter(
-        it -> score.counts && isLate(outcome, it) && !(it.isWrong() && score.isExcused));
+    return verdicts.filter(it ->
+        score.counts
+            && isLate(outcome, it)
+            && !(it.isWrong() && (score.isExcused || score.isNarrow)));
   }
 
   private static boolean isLate(LateOutcome outcome, JudgedVerdict verdict) {

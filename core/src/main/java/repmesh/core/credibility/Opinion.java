@@ -1,6 +1,7 @@
 package repmesh.core.credibility;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
@@ -60,6 +61,10 @@ final class Opinion {
   private final int seat;
   private final Listed wrong = new Listed();
   private final Listed right = new Listed();
+  private final Listed byQuorum = new Listed();
+
+  /** By slot, the right claims that have been set against the errors that quorums found. */
+  private Int2IntMap credits = Int2IntMaps.EMPTY_MAP;
 
   private int closedMinute;
   private int closedDebt;
@@ -99,6 +104,19 @@ final class Opinion {
     }
   }
 
+  void addError(SparseClaims prefix, int place) {
+    byQuorum.add(prefix, place);
+  }
+
+  /** Whether right claims can change the {@link #credits}. */
+  boolean hasQuorumErrors() {
+    return byQuorum.size > 0;
+  }
+
+  Int2IntMap credits() {
+    return credits;
+  }
+
   void takeOver(int minute, int certified) {
     if (certified > debt + Debt.ERROR) {
       certifiedMinute = minute;
@@ -126,8 +144,10 @@ final class Opinion {
       closedMinute = nextClosedMinute;
       wrong.dropReplaced();
       right.dropReplaced();
+      byQuorum.dropReplaced();
       certifiedDebt = certifiedMinute <= closedMinute ? 0 : certifiedDebt;
     }
+    credits = reckoning.credits;
     debt = reckoning.debtAt(Integer.MAX_VALUE - 1);
     isSuspect = debt > 0 || !reckoning.erredMinutes.isEmpty();
     return reckoning.work / STEPS_PER_WORK;
@@ -140,7 +160,16 @@ final class Opinion {
     final Seats seats;
     final TrimmedCount trimmed;
     final IntSortedSet erredMinutes = new IntAVLTreeSet();
+
+    // By slot. The first has those of quorums alone, and the second the trimmed count too.
+    final Int2IntOpenHashMap quorumRights = new Int2IntOpenHashMap(0);
     final Int2IntOpenHashMap rights = new Int2IntOpenHashMap(0);
+    final Int2IntOpenHashMap credits = new Int2IntOpenHashMap(0);
+
+    /** The errors, without the confirmers whose {@link OwnRights} make them good. */
+    final List<Claim> errorsStoodBy = new ArrayList<>();
+
+    boolean isAnyMadeGoodByItsConfirmer;
 
     /** By minute, in right claims. */
     final Int2IntOpenHashMap spare = new Int2IntOpenHashMap(0);
@@ -153,6 +182,11 @@ final class Opinion {
       this.seats = seats;
       this.trimmed = trimmed;
       errors = collect(true, fromSlot);
+      List<Claim> confirmed = hasQuorumErrors() ? collect(false, fromSlot) : List.of();
+      if (!confirmed.isEmpty()) {
+        countRights(confirmed);
+        setRightsAgainstQuorums(confirmed, fromSlot);
+      }
       Int2IntMap counted =
           errors.size() > FREE_ERRORS ? countErrors(errors) : new Int2IntOpenHashMap();
       if (counted.values().intStream().sum() > FREE_ERRORS) {
@@ -160,15 +194,80 @@ final class Opinion {
       } else if (closedDebt + certifiedDebt == 0) {
         return;
       }
+      if (!hasQuorumErrors()) {
+        confirmed = collect(false, fromSlot);
+        countRights(confirmed);
+      }
+      setOwnRightsAgainstErrors(confirmed);
       byQuorums
           .slots()
           .filter(slot -> slot >= fromSlot)
-          .forEach(slot -> rights.put(slot, Math.max(0, byQuorums.get(slot, seat))));
+          .forEach(slot -> quorumRights.addTo(slot, byQuorums.get(slot, seat)));
+      quorumRights.forEach(rights::addTo);
       work += (long) STEPS_PER_WORK * rights.size();
-      countRights(collect(false, fromSlot));
+      takeWhatQuorumErrorsUse(quorumRights);
+      takeWhatQuorumErrorsUse(rights);
       rights.forEach((int slot, int count) -> spare.addTo(slot / Slots.PER_MINUTE, count));
       counted.forEach((int slot, int count) ->
           spare.addTo(slot / Slots.PER_MINUTE, -count * Debt.RIGHTS_PER_ERROR));
+    }
+
+    /**
+     * Otherwise liars could choose which outcomes count, by repeating only some confirmations. An
+     * error that is left without a quorum counts as if liars had not repeated it.
+     */
+    void setRightsAgainstQuorums(List<Claim> confirmed, int fromSlot) {
+      var found = new ArrayList<QuorumError>();
+      for (int i = 0; i < byQuorum.size; i++) {
+        if (!byQuorum.prefixes[i].isReplaced()) {
+          found.add(byQuorum.prefixes[i].errorAt(byQuorum.places[i], seats));
+          work += STEPS_PER_WORK + 3L * found.getLast().claim().confirmers().length;
+        }
+      }
+      found.removeIf(error -> error.claim().slot() < fromSlot);
+      found.sort(QuorumError.ORDER);
+      // Later ones would be taken back while they are open, when the error is forgotten.
+      var erred = new IntAVLTreeSet(found.stream().mapToInt(it -> it.claim().slot()).toArray());
+      var trimmedRights = new Int2IntOpenHashMap(rights);
+      trimmedRights
+          .keySet()
+          .removeIf(
+              (int slot) -> erred.subSet(slot - Slots.JUDGED, slot + Slots.NEAR + 1).isEmpty());
+      for (QuorumError error : QuorumError.withoutAQuorum(found, confirmed, seats)) {
+        credits.addTo(error.claim().slot(), Debt.RIGHTS_PER_ERROR);
+        if (!error.isShared()) {
+          errors.add(error.claim());
+          quorumRights.addTo(error.claim().slot(), Debt.RIGHTS_PER_ERROR);
+        }
+      }
+      errors.sort(Claim.ORDER);
+      trimmedRights.forEach((int slot, int count) -> credits.mergeInt(slot, count, Math::max));
+    }
+
+    void setOwnRightsAgainstErrors(List<Claim> confirmed) {
+      var own = new OwnRights(confirmed, Slots.NEAR);
+      for (Claim error : confirmed.isEmpty() ? List.<Claim>of() : errors) {
+        int[] rest = own.standingBy(error);
+        own.useFor(error);
+        work += 2L * error.confirmers().length;
+        isAnyMadeGoodByItsConfirmer |= rest.length < error.confirmers().length;
+        if (rest.length > 0) {
+          errorsStoodBy.add(new Claim(error.slot(), rest));
+        }
+      }
+    }
+
+    /** A slot that lacks right claims for its quorums' errors has taken them from those near it. */
+    void takeWhatQuorumErrorsUse(Int2IntOpenHashMap bySlot) {
+      for (int slot : new IntAVLTreeSet(bySlot.keySet())) {
+        int lacking = Math.max(0, -bySlot.get(slot));
+        bySlot.addTo(slot, lacking);
+        for (int near = slot - Slots.NEAR; lacking > 0 && near <= slot + Slots.NEAR; near++) {
+          int taken = Math.clamp(bySlot.get(near), 0, lacking);
+          bySlot.addTo(near, -taken);
+          lacking -= taken;
+        }
+      }
     }
 
     /** At the end of that minute. The newest window goes first, as it mostly outweighs the rest. */
@@ -180,16 +279,24 @@ final class Opinion {
       int[] ends = erredMinutes.subSet(closedMinute + 1, minute + 1).toIntArray();
       for (int i = ends.length - 1; i >= 0; i--) {
         int endSlot = (ends[i] + 1) * Slots.PER_MINUTE;
-        List<Claim> window =
-            errors.stream()
-                .filter(it -> it.slot() < endSlot && it.slot() >= endSlot - Slots.JUDGED)
-                .toList();
+        List<Claim> window = windowOf(errors, endSlot);
         int repaid = repaid(ends[i], minute);
         if (Math.min(Debt.MOST, (long) window.size() * Debt.ERROR) - repaid > most) {
-          most = Math.max(most, debtOf(window, endSlot) - repaid);
+          int owed = debtOf(window, rights, endSlot);
+          // The trimmed count can leave out a desk's right claims, and keep the errors it found.
+          if (isAnyMadeGoodByItsConfirmer && owed - repaid > most) {
+            owed = Math.min(owed, debtOf(windowOf(errorsStoodBy, endSlot), quorumRights, endSlot));
+          }
+          most = Math.max(most, owed - repaid);
         }
       }
       return Math.max(0, most);
+    }
+
+    List<Claim> windowOf(List<Claim> all, int endSlot) {
+      return all.stream()
+          .filter(it -> it.slot() < endSlot && it.slot() >= endSlot - Slots.JUDGED)
+          .toList();
     }
 
     /** An error a minute, or as much as right claims repay. */
@@ -202,8 +309,8 @@ final class Opinion {
     }
 
     /** By the rule for quorums. */
-    int debtOf(List<Claim> window, int endSlot) {
-      var claims = new OpenClaims(rights);
+    int debtOf(List<Claim> window, Int2IntMap rightsBySlot, int endSlot) {
+      var claims = new OpenClaims(rightsBySlot);
       countErrors(window)
           .forEach((int slot, int count) ->
               claims.add(Score.of(0, Stance.ATTACK, slot, true), ScoredClaims.UNSHARED, count));
@@ -248,7 +355,7 @@ final class Opinion {
           }
         }
       }
-      claims.sort(Comparator.comparingInt(Claim::slot));
+      claims.sort(areWrong ? Claim.ORDER : Comparator.comparingInt(Claim::slot));
       return claims;
     }
   }

@@ -1,5 +1,6 @@
 package repmesh.core.credibility;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -26,7 +27,13 @@ final class Opinions {
   /** In a large mesh a quorum takes seconds to form, and then leaves single seats nothing. */
   private static final long PATIENCE_MILLIS_PER_LIAR = 4;
 
+  /** Takes right claims that single seats have confirmed, or with a negative count gives back. */
+  interface Creditor {
+    void add(int seat, int slot, int count);
+  }
+
   private final ConfirmationTable table;
+  private final Creditor creditor;
   private final EvidenceStore evidence;
   private final Outcomes outcomes;
   private final PrefixQueue queue;
@@ -59,12 +66,14 @@ final class Opinions {
       ConfirmationTable table,
       EvidenceStore evidence,
       Outcomes outcomes,
+      Creditor creditor,
       Seats seats,
       Salt salt,
       long nowMillis) {
     this.table = table;
     this.evidence = evidence;
     this.outcomes = outcomes;
+    this.creditor = creditor;
     this.seats = seats;
     this.nowMillis = nowMillis;
     queue = new PrefixQueue(salt, () -> PATIENCE_MILLIS_PER_LIAR * this.seats.liarsAtMost());
@@ -95,7 +104,7 @@ final class Opinions {
 
   /** A quorum has judged more of the prefix. */
   void rescored(Prefix prefix) {
-    if (byPrefix.containsKey(prefix)) {
+    if (byPrefix.containsKey(prefix) || outcomes.on(prefix).verdicts.isAnyWrongSince(0)) {
       queue.addAtOnce(prefix, nowMillis);
     }
   }
@@ -165,10 +174,24 @@ final class Opinions {
     return opinion == null ? 0 : opinion.debt();
   }
 
+  /** How many right claims it has set against quorums' errors, from that slot on. */
+  int creditsSince(int seat, int firstSlot) {
+    return bySeat.containsKey(seat)
+        ? of(seat).credits().int2IntEntrySet().stream()
+            .mapToInt(it -> it.getIntKey() >= firstSlot ? it.getIntValue() : 0)
+            .sum()
+        : 0;
+  }
+
   private long update(int seat) {
     outdated.remove(seat);
     int before = debt(seat);
+    Int2IntMap credited = of(seat).credits();
     long work = of(seat).update(closedMinute, byQuorums, ran, seats, trimmed);
+    if (!of(seat).credits().equals(credited)) {
+      credited.forEach((int slot, int count) -> creditor.add(seat, slot, -count));
+      of(seat).credits().forEach((int slot, int count) -> creditor.add(seat, slot, count));
+    }
     suspects.set(seat, of(seat).isSuspect());
     hasChanged |= debt(seat) != before;
     return work;
@@ -193,8 +216,11 @@ final class Opinions {
       for (int place = 0; place < next.size(); place++) {
         of(next.seatAt(place)).add(next, place);
       }
+      for (int place = 0; place < next.errorCount(); place++) {
+        of(next.seatOfError(place)).addError(next, place);
+      }
       outdate(next, sinceMillis);
-      if (next.size() > 0) {
+      if (!next.isEmpty()) {
         byPrefix.put(prefix, next);
       }
     }
@@ -203,9 +229,13 @@ final class Opinions {
 
   private void outdate(SparseClaims claims, long sinceMillis) {
     for (int place = 0; place < claims.size(); place++) {
-      if (claims.mayBe(place, true) || suspects.get(claims.seatAt(place))) {
-        outdated.putIfAbsent(claims.seatAt(place), sinceMillis);
+      int seat = claims.seatAt(place);
+      if (claims.mayBe(place, true) || suspects.get(seat) || of(seat).hasQuorumErrors()) {
+        outdated.putIfAbsent(seat, sinceMillis);
       }
+    }
+    for (int place = 0; place < claims.errorCount(); place++) {
+      outdated.putIfAbsent(claims.seatOfError(place), sinceMillis);
     }
   }
 

@@ -159,7 +159,11 @@ final class Outcomes {
     long newestMillis = confirmers.newestMillis();
     boolean hasChanged = false;
     if (confirmed.isAny()) {
-      quorums.saw(prefix, confirmed.attackMillis, confirmed.benignMillis);
+      quorums.saw(
+          prefix,
+          confirmed.attackMillis,
+          confirmed.benignMillis,
+          it -> confirmers.areNarrow(it, seats));
       long[] found = new Judgement(prefix, confirmed, seats, firstOpen).ofVerdicts();
       hasChanged =
           scored.verdicts.merge(

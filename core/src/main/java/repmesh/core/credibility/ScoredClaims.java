@@ -3,7 +3,9 @@ package repmesh.core.credibility;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import repmesh.core.evidence.Stance;
+import repmesh.core.roster.Reporter;
 
 /**
  * The scores that one prefix has given. They follow from the set of all that was found, so judging
@@ -57,6 +59,15 @@ final class ScoredClaims {
     int found = Arrays.binarySearch(scores, Score.right(seat, stance, slot + 1));
     int last = (found >= 0 ? found : ~found) - 1;
     return last >= 0 && repeats(Score.right(seat, stance, slot), scores[last]);
+  }
+
+  /** The errors of seats from that slot on. A shared one has its bits inverted. */
+  long[] errorsSince(int slot) {
+    return IntStream.range(0, scores.length)
+        .filter(i -> Score.isWrong(scores[i]) && Score.slot(scores[i]) >= slot)
+        .filter(i -> !Reporter.isGuest(Score.seat(scores[i])))
+        .mapToLong(i -> lags[i] == UNSHARED ? scores[i] : ~scores[i])
+        .toArray();
   }
 
   boolean isAnyWrongSince(int slot) {

@@ -14,8 +14,9 @@ import repmesh.core.roster.Reporter;
 
 /**
  * The claims on one prefix that single seats have confirmed or contradicted, and no quorum has
- * judged. They follow from the set of verdicts and confirmations, and outlast both. When either
- * changes, another takes the place of this one.
+ * judged, and the errors that a quorum has found, with their confirmers. They follow from the set
+ * of verdicts and confirmations, and outlast both. When either changes, another takes the place of
+ * this one.
  */
 final class SparseClaims {
   /** Stands for more seats than can be liars, when they all make one claim. */
@@ -26,7 +27,7 @@ final class SparseClaims {
   private static final Stance[] SIDES = Stance.values();
 
   /** With its place in the map and the queue, and what its seats' lists keep of an earlier one. */
-  private static final int BYTES = 560;
+  private static final int BYTES = 570;
 
   /** With its place in its seat's lists. */
   private static final int CLAIM_BYTES = 32;
@@ -46,6 +47,9 @@ final class SparseClaims {
 
   /** Pairs: a seat and a side with its first stamp, and the same with its last. */
   private long[] claims = NO_CLAIMS;
+
+  /** Those that a quorum has found: see {@link ScoredClaims#errorsSince}. */
+  private long[] errors = NO_CLAIMS;
 
   /** By side, the confirmers that have a say among {@link #sayingAmong}. */
   private final int[][] saying = new int[2][];
@@ -77,7 +81,10 @@ final class SparseClaims {
             verdicts.add(pack(seats.seatOf(reporter), stance.ordinal(), stampMillis));
           }
         });
-    if (before == null && verdicts.longStream().allMatch(it -> isQuorums(it, it, judged))) {
+    long[] found = judged.verdicts.errorsSince(Slots.of(keptFromMillis));
+    if (before == null
+        && found.length == 0
+        && verdicts.longStream().allMatch(it -> isQuorums(it, it, judged))) {
       confirmers = current;
       work = verdicts.size() / WorkBudget.GLANCES_PER_WORK;
       return;
@@ -92,6 +99,7 @@ final class SparseClaims {
     });
     work = verdicts.size() + confirmers.count();
     claims = claimsAmong(verdicts, judged, seats);
+    errors = found.length == 0 || confirmers.count() == 0 ? NO_CLAIMS : found;
   }
 
   /** What it took to make. */
@@ -107,12 +115,38 @@ final class SparseClaims {
     return seatOf(claims[2 * place]);
   }
 
+  boolean isEmpty() {
+    return claims.length + errors.length == 0;
+  }
+
+  int errorCount() {
+    return errors.length;
+  }
+
+  int seatOfError(int place) {
+    return Score.seat(scoreOfError(place));
+  }
+
+  /** That error of a quorum's, with every seat that has confirmed the opposite. */
+  QuorumError errorAt(int place, Seats seats) {
+    long score = scoreOfError(place);
+    Stance truth = Score.takes(score, Stance.ATTACK) ? Stance.CLEAR : Stance.ATTACK;
+    return new QuorumError(
+        new TrimmedCount.Claim(Score.slot(score), sayingOn(truth.ordinal(), seats)),
+        errors[place] < 0);
+  }
+
+  private long scoreOfError(int place) {
+    return errors[place] < 0 ? ~errors[place] : errors[place];
+  }
+
   boolean isAnyConfirmedSince(long millis) {
     return Math.max(confirmedUntilMillis[0], confirmedUntilMillis[1]) >= millis;
   }
 
   boolean isLike(SparseClaims other) {
     return Arrays.equals(claims, other.claims)
+        && Arrays.equals(errors, other.errors)
         && Arrays.equals(excusedUntilMillis, other.excusedUntilMillis)
         && Arrays.equals(confirmedFromMillis, other.confirmedFromMillis)
         && Arrays.equals(confirmedUntilMillis, other.confirmedUntilMillis)
@@ -124,7 +158,7 @@ final class SparseClaims {
     if (before != null) {
       room.charge(before.confirmers.payer(), -before.bytes());
     }
-    if (size() == 0) {
+    if (isEmpty()) {
       return true;
     }
     confirmers.chargeTo(room.payerAmong(confirmers));
@@ -138,12 +172,15 @@ final class SparseClaims {
   }
 
   private long bytes() {
-    return BYTES + (long) size() * CLAIM_BYTES + (long) confirmers.count() * CONFIRMER_BYTES;
+    return BYTES
+        + (long) (size() + errors.length) * CLAIM_BYTES
+        + (long) confirmers.count() * CONFIRMER_BYTES;
   }
 
   void replace() {
     isReplaced = true;
     claims = NO_CLAIMS;
+    errors = NO_CLAIMS;
     confirmers = NO_CONFIRMERS;
     Arrays.fill(saying, null);
   }
@@ -163,17 +200,22 @@ final class SparseClaims {
     int side = sideOf(first) ^ (asWrong ? 1 : 0);
     long fromMillis = stampOf(first) - (asWrong ? Outcomes.SLACK_MILLIS : 0);
     long untilMillis = stampOf(claims[2 * place + 1]) + Minutes.JUDGED_MILLIS;
-    if (!seats.equals(sayingAmong)) {
-      sayingAmong = seats;
-      Arrays.setAll(saying, each -> sayingBetween(each, NEVER, Long.MAX_VALUE, seats));
-    }
+    int[] all = sayingOn(side, seats);
     boolean areAllWithin =
         fromMillis <= confirmedFromMillis[side] && confirmedUntilMillis[side] < untilMillis;
     return new TrimmedCount.Claim(
         Slots.of(stampOf(first)),
-        areAllWithin || saying[side].length == 0
-            ? saying[side]
+        areAllWithin || all.length == 0
+            ? all
             : sayingBetween(side, fromMillis, untilMillis, seats));
+  }
+
+  private int[] sayingOn(int side, Seats seats) {
+    if (!seats.equals(sayingAmong)) {
+      sayingAmong = seats;
+      Arrays.setAll(saying, each -> sayingBetween(each, NEVER, Long.MAX_VALUE, seats));
+    }
+    return saying[side];
   }
 
   private int[] sayingBetween(int side, long fromMillis, long untilMillis, Seats seats) {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import repmesh.core.evidence.Weights;
@@ -24,7 +25,11 @@ final class TrimmedCount {
   private static final double FEW_LIARS = 2;
 
   /** A claim, and the seats that confirmed it or its opposite. */
-  record Claim(int slot, int[] confirmers) {}
+  record Claim(int slot, int[] confirmers) {
+    /** The same at every node, in whatever order it heard of them. */
+    static final Comparator<Claim> ORDER =
+        Comparator.comparingInt(Claim::slot).thenComparing(Claim::confirmers, Arrays::compare);
+  }
 
   private final IntArrayList touched = new IntArrayList();
 

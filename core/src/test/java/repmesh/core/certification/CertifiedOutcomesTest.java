@@ -107,7 +107,7 @@ class CertifiedOutcomesTest {
     mesh.run(12 * 60_000);
     mesh.nodes().forEach(TestNode::start);
     mesh.awaitAll(60_000, node -> node.core().unreadyReason() == null);
-    IntStream.of(1, 2).forEach(seat -> post(mesh, seat, Kind.CONFIRM_BENIGN));
+    IntStream.of(1, 2, 3).forEach(seat -> post(mesh, seat, Kind.CONFIRM_BENIGN));
     mesh.awaitAll(
         60_000, node -> node.core().credibility().standings().getFirst().credibility() < 1);
     return mesh;

@@ -124,6 +124,18 @@ class CaughtLiarsTest {
     scored.awaitBelow(0.1, LIAR);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLiarMakesNoLateErrorsOfOneHonestSeatsConfirmations(boolean accuses) {
+    scored.say(accuses ? Kind.ATTACK : Kind.CLEAR, LIES, 5);
+    scored.restartAllAfter(900_000);
+
+    scored.say(accuses ? Kind.CONFIRM_BENIGN : Kind.CONFIRM_ATTACK, LIES, 0, LIAR);
+    scored.mesh.run(60_000);
+
+    assertThat(scored.credibilityOf(5)).containsOnly(1.0);
+  }
+
   private void sinkByLateOutcomes() {
     scored.say(Kind.ATTACK, LIES, LIAR);
     scored.publishBenign(LIES, TestMesh.START_MILLIS, scored.mesh.nowMillis());

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -214,6 +215,17 @@ class WeightRuleTest {
         isAttack ^= random.nextBoolean();
       }
     }
-    return logs;
+    // Only a part of a quorum confirms those, and the reference knows no single confirmers.
+    return new ArrayList<>(logs.stream().filter(it -> !isAmidItsConfirmations(it, logs)).toList());
+  }
+
+  private static boolean isAmidItsConfirmations(Observer.Told told, List<Observer.Told> logs) {
+    Kind confirming = told.kind() == Kind.ATTACK ? Kind.CONFIRM_ATTACK : Kind.CONFIRM_BENIGN;
+    var lastBySeat = new TreeMap<Integer, Long>();
+    logs.stream()
+        .filter(it -> it.first() == told.first() && it.kind() == confirming)
+        .forEach(it -> lastBySeat.merge(it.reporter(), it.stampMillis(), Math::max));
+    long later = lastBySeat.values().stream().filter(it -> it >= told.stampMillis()).count();
+    return told.kind().isVerdict() && later > 0 && later < lastBySeat.size();
   }
 }

@@ -446,7 +446,12 @@ class LateOutcomesTest {
     mesh.run(30_000);
     assertThat(mesh.nodes()).allMatch(node -> owes(node, 0, 0));
 
+    // One of these two may be a liar who repeats only what goes against the seat.
     post(2, Kind.CONFIRM_BENIGN, 0, 60);
+    mesh.run(MINUTE);
+    assertThat(mesh.nodes()).allMatch(node -> owes(node, 0, 0));
+
+    post(3, Kind.CONFIRM_BENIGN, 0, 60);
     mesh.awaitAll(MINUTE, node -> owes(node, 0, 60));
     mesh.run(16 * MINUTE);
     restartAll(0);
@@ -457,9 +462,9 @@ class LateOutcomesTest {
   @Test
   void whatAQuorumScoredPromptlyIsNotFoundByTheNext() {
     post(0, Kind.ATTACK, 0, 3);
-    IntStream.range(1, 3).forEach(seat -> post(seat, Kind.CONFIRM_BENIGN, 0, 2));
+    IntStream.range(1, 4).forEach(seat -> post(seat, Kind.CONFIRM_BENIGN, 0, 2));
     mesh.run(12 * MINUTE);
-    IntStream.range(1, 3).forEach(seat -> post(seat, Kind.CONFIRM_BENIGN, 0, 3));
+    IntStream.range(1, 4).forEach(seat -> post(seat, Kind.CONFIRM_BENIGN, 0, 3));
     mesh.run(30_000);
     assertThat(judged(mesh.node(3), true)).isEqualTo(1);
   }

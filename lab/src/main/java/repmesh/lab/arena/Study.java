@@ -32,7 +32,9 @@ public enum Study {
   /** And when that desk hears only of mistakes, while quorums confirm attacks at once? */
   COMPLAINTS,
   /** How far can false confirmations move an honest sensor? */
-  LEVER;
+  LEVER,
+  /** Can liars choose which outcomes count, and so sink honest sensors or save themselves? */
+  ECHO;
 
   public static final List<Study> USUAL = List.of(ATTACKS, PROMISE, CAUGHT);
 
@@ -46,6 +48,7 @@ public enum Study {
       case FOOLED -> Fairness.fooled(arena);
       case ERRORS -> Fairness.errors(arena);
       case LEVER -> Fairness.lever(arena);
+      case ECHO -> Echoes.run(arena);
       case RECOVERY -> Fairness.recovery(arena);
       case CAUGHT -> Learning.caught(arena);
       case SPARSE -> Learning.sparse(arena);

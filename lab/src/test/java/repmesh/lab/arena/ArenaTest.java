@@ -48,6 +48,7 @@ class ArenaTest {
   void colludersGainNoWeightAndCaughtOnesLoseIt() {
     assertThat(Study.ATTACKS.run(arena).broken()).isEmpty();
     assertThat(Study.CAUGHT.run(arena).broken()).isEmpty();
+    assertThat(Study.ECHO.run(new Arena(20, 1, 1)).broken()).isEmpty();
   }
 
   @Test

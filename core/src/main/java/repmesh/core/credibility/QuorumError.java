@@ -1,0 +1,40 @@
+package repmesh.core.credibility;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import repmesh.core.credibility.TrimmedCount.Claim;
+
+/**
+ * A claim that a quorum has found wrong. Liars can make a quorum of any one honest confirmation, so
+ * they could pick a seat's errors from all that an honest seat has confirmed of it.
+ *
+ * @param isShared whether more seats made the mistake than can be liars
+ */
+record QuorumError(Claim claim, boolean isShared) {
+  static final Comparator<QuorumError> ORDER =
+      Comparator.comparing(QuorumError::claim, Claim.ORDER).thenComparing(QuorumError::isShared);
+
+  /**
+   * Those of one seat's errors that have no quorum without the confirmers whose {@link OwnRights}
+   * make them good. Old ones do too, since such an error is still held against the seat, as those
+   * of single confirmers are.
+   *
+   * @param rights those that no quorum has confirmed
+   */
+  static List<QuorumError> withoutAQuorum(
+      List<QuorumError> errors, List<Claim> rights, Seats seats) {
+    var own = new OwnRights(rights, 3 * Slots.JUDGED);
+    var found = new ArrayList<QuorumError>();
+    for (QuorumError error : errors) {
+      int[] rest = own.standingBy(error.claim);
+      if (rest.length < error.claim.confirmers().length
+          && !seats.isQuorum(Arrays.stream(rest).mapToLong(seats::say).sum())) {
+        found.add(error);
+        own.useFor(error.claim);
+      }
+    }
+    return found;
+  }
+}
