@@ -26,8 +26,8 @@ import repmesh.core.log.Sections;
  */
 final class ClaimLog {
   /**
-   * A certificate can reach the disk though its claim's ancestors fail to. So older ones are kept
-   * too, in values that are written in turn.
+   * A claim can rot, and so void every later certificate. So older ones are kept too, in values
+   * that are written in turn.
    */
   private static final int SLOTS = 3;
 
@@ -87,11 +87,6 @@ final class ClaimLog {
     claims.append(segmentOf(claim.turnMillis()), claim.bytes());
   }
 
-  /** A saved claim counts only under a saved certificate, so each needs no sync of its own. */
-  void commit() {
-    claims.commit();
-  }
-
   /** As many as fit share the slot's value, and each of the others gets its own. */
   static EncodedTips encode(List<SavedTip> tips, long newestTurnMillis) {
     var fitting = new ArrayList<byte[]>();
@@ -122,12 +117,10 @@ final class ClaimLog {
   }
 
   void saveTips(EncodedTips tips) {
-    // While claims cannot be written, the older slots are the only ones that have their ancestors.
-    if (tips.newestMillis - slotBeganMillis >= Timing.PROMISE_MILLIS && disk.failure() == null) {
+    if (tips.newestMillis - slotBeganMillis >= Timing.PROMISE_MILLIS) {
       slotBeganMillis = tips.newestMillis;
       slot++;
     }
-    commit();
     int others = 0;
     for (byte[] other : tips.others) {
       disk.save(nameOf(slot, others++), other);

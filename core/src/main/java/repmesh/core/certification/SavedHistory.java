@@ -2,6 +2,7 @@ package repmesh.core.certification;
 
 import static repmesh.core.host.Timing.NEVER;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ final class SavedHistory {
   private final Disk keyDisk;
   private final ClaimLog inData;
   private final ClaimLog besideKey;
+  private final List<Claim> unsaved = new ArrayList<>();
   private boolean isComplete;
   private boolean copiesAgree;
   private boolean hasDataFailed;
@@ -46,7 +48,6 @@ final class SavedHistory {
       }
     }
     ofData.values().forEach(visitor.andThen(besideKey::append));
-    inBoth(ClaimLog::commit);
   }
 
   /** Newest first. */
@@ -106,18 +107,20 @@ final class SavedHistory {
     saveWord();
   }
 
+  /** A claim counts only under a saved certificate, so it waits for the next, and shares its sync. */
   void append(Claim claim) {
-    inBoth(log -> log.append(claim));
+    unsaved.add(claim);
   }
 
   void saveTips(List<ClaimLog.SavedTip> tips, long newestTurnMillis) {
     ClaimLog.EncodedTips encoded = ClaimLog.encode(tips, newestTurnMillis);
+    appendUnsaved();
     inBoth(log -> log.saveTips(encoded));
   }
 
   /** Calls back once the claims so far would outlive a power cut and a wipe of the data folder. */
   void sync(Runnable done) {
-    inBoth(ClaimLog::commit);
+    appendUnsaved();
     keyDisk.sync(done);
   }
 
@@ -138,6 +141,11 @@ final class SavedHistory {
   private void saveWord() {
     keyDisk.save(IS_COMPLETE, new byte[] {(byte) (isComplete ? 1 : 0)});
     keyDisk.sync(() -> isKeyDiskInDoubt = false);
+  }
+
+  private void appendUnsaved() {
+    inBoth(log -> unsaved.forEach(log::append));
+    unsaved.clear();
   }
 
   private void inBoth(Consumer<ClaimLog> change) {

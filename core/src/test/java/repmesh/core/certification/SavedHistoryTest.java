@@ -178,24 +178,6 @@ class SavedHistoryTest {
   }
 
   @Test
-  void certificatesOfClaimsThatCouldNotBeWrittenLeaveTheOlderOnes() {
-    story.block(0, 2);
-    story.mesh.run(130_000);
-    var written = shared.data().backup().records();
-    shared.data().report("no new file can be made");
-    story.mesh.run(300_000);
-    shared.kill();
-    MemoryFolder.Content files = shared.data().backup();
-    shared
-        .data()
-        .restore(new MemoryFolder.Content(files.values(), files.pages(), written, files.spooled()));
-    shared.data().report(null);
-    shared.loseHistoryBesideKey();
-
-    assertStartsWithTheBlock();
-  }
-
-  @Test
   void claimsThatRotInOneFolderAreWrittenAgainFromTheOther() {
     story.block(0, 2);
     story.mesh.run(300_000);

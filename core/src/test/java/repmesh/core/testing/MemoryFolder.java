@@ -53,7 +53,6 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
 
   private final Consumer<Runnable> afterSync;
   private final Deque<Consumer<Content>> unsynced = new ArrayDeque<>();
-  private final List<Map.Entry<Long, byte[]>> uncommitted = new ArrayList<>();
   private final MemoryRunFiles runs = new MemoryRunFiles();
   private Content visible = Content.empty();
   private Content durable = Content.empty();
@@ -278,22 +277,12 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
 
   @Override
   public void append(long segment, byte[] record) {
-    uncommitted.add(Map.entry(segment, record));
-  }
-
-  @Override
-  public void commit() {
-    for (Map.Entry<Long, byte[]> record : uncommitted) {
-      var place = new Place(record.getKey(), writes);
-      write(content -> content.records.put(place, record.getValue()));
-    }
-    uncommitted.clear();
-    sync(() -> {});
+    var place = new Place(segment, writes);
+    write(content -> content.records.put(place, record));
   }
 
   @Override
   public void replay(Consumer<byte[]> visitor) {
-    uncommitted.clear();
     List.copyOf(visible.records.values()).forEach(visitor);
   }
 

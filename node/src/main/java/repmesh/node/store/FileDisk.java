@@ -156,11 +156,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     upkeep = new Upkeep(store, files, vault, spooled, volumes);
 
     journalScrub = new JournalScrub(journal, reads, cache);
-    segments = new FileSegmentLog(store);
+    segments = new FileSegmentLog(store, journal, reads);
     runs = new FileRuns(store);
   }
 
-  /** It makes no file and no thread until it is used. */
+  /** Covered by {@link #sync}. It makes no file until it is used. */
   public SegmentLog segments() {
     return segments;
   }
@@ -218,7 +218,6 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
     failure = failure == null ? journal.readFailure() : failure;
     failure = failure == null ? spooled.readFailure() : failure;
-    failure = failure == null ? segments.failure() : failure;
     return failure == null ? volumes.failure() : failure;
   }
 
@@ -284,7 +283,6 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public void close() {
     journal.stop();
-    segments.close();
     spool.close();
     runs.close();
     threads.shutdown();
@@ -340,7 +338,6 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   void doChores(long scrubBytes) throws IOException {
-    segments.retry();
     try {
       files.requireGrowingInPlace();
     } catch (JournalFiles.GoneException e) {
@@ -369,8 +366,8 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   private void prepareCommit() throws IOException {
-    segments.awaitCommitted();
     files.requireGrowingInPlace();
+    segments.commit();
     spool.commit();
   }
 

@@ -8,172 +8,143 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import repmesh.core.host.SegmentLog;
 import repmesh.node.logbook.Logbook;
 
-/** A file for each segment. All that comes between two commits shares one sync. */
-final class FileSegmentLog implements SegmentLog, AutoCloseable {
+/**
+ * A file for each segment. Each commit of the {@link Journal} first syncs what waits here, and
+ * fails if that does.
+ */
+final class FileSegmentLog implements SegmentLog {
   private static final Logbook LOG = Logbook.of(FileSegmentLog.class);
   private static final String SUFFIX = ".segment";
   private static final RecordLabel RECORD = RecordLabel.value("");
-  private static final long LAST_WRITE_SECONDS = 5;
 
-  /** Past this a slow disk loses records, which the node fetches again after its next start. */
-  private static final long MAX_WAITING_BYTES = 64 << 20;
+  private record Batch(NavigableMap<Long, List<StoredRecord>> records, long firstKept) {}
 
-  /** So much is written without a commit, as when a node catches up. */
-  private static final long BATCH_BYTES = 1 << 20;
+  private record Found(List<byte[]> records, FileTime written) {}
 
   private final StoreFolder store;
+  private final Journal journal;
+  private final WatchedReads reads;
   private final Path folder;
-  private final ExecutorService writer =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("segments").daemon().factory());
 
-  private NavigableMap<Long, List<StoredRecord>> waiting = new TreeMap<>();
-  private long waitingBytes;
-  private long dropBefore;
-  private boolean isWriteQueued;
-  private volatile CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(true);
-  private volatile @Nullable String failure;
+  /** By segment, until they are durable. An empty list only asks for a sync of the file. */
+  private final NavigableMap<Long, List<StoredRecord>> waiting = new TreeMap<>();
 
-  FileSegmentLog(StoreFolder store) {
+  private volatile long waitingBytes;
+  private long firstKept;
+
+  /** Only the committing thread uses it. */
+  private long droppedBefore;
+
+  FileSegmentLog(StoreFolder store, Journal journal, WatchedReads reads) {
     this.store = store;
+    this.journal = journal;
+    this.reads = reads;
     this.folder = store.root().resolve("claims");
   }
 
   @Override
-  public synchronized void append(long segment, byte[] record) {
-    var item = new StoredRecord(RECORD, record);
-    if (waitingBytes + item.size() > MAX_WAITING_BYTES) {
-      LOG.warn("{} is too slow, so some of what the mesh has certified is not saved here", folder);
-      queueWrite();
-      return;
+  public void append(long segment, byte[] record) {
+    if (journal.awaitRoom(() -> waitingBytes)) {
+      add(segment, List.of(new StoredRecord(RECORD, record)));
+      journal.putElsewhere();
     }
-    waitingBytes += item.size();
-    waiting.computeIfAbsent(segment, _ -> new ArrayList<>()).add(item);
-    if (waitingBytes >= BATCH_BYTES) {
-      queueWrite();
-    }
-  }
-
-  @Override
-  public synchronized void commit() {
-    if (!waiting.isEmpty()) {
-      queueWrite();
-    }
-  }
-
-  /** Returns once the writes of all commits so far have ended, well or not. */
-  void awaitCommitted() {
-    var _ = lastWrite.join();
   }
 
   @Override
   public void replay(Consumer<byte[]> visitor) {
+    var byTime = new TreeMap<FileTime, List<Long>>();
     try {
-      for (long segment : present()) {
-        try (RecordFile file = store.open(pathOf(segment), READ)) {
-          file.scan((item, _) -> visitor.accept(item.content()));
-        }
+      for (long segment : reads.run(_ -> present())) {
+        Found found = reads.run(progress -> read(segment, progress));
+        found.records.forEach(visitor);
+        byTime.computeIfAbsent(found.written, _ -> new ArrayList<>()).add(segment);
       }
     } catch (IOException e) {
       // The node must not start on a part of its history, and vote as if that were all.
       throw new UncheckedIOException(e.getMessage(), e);
+    } catch (WatchedReads.HungException e) {
+      String reason = "a read from %s hangs. Mend the disk, and start again".formatted(folder);
+      throw new UncheckedIOException(reason, new IOException(reason, e));
+    }
+    // A process that was killed may have left its last write unsynced.
+    if (!byTime.isEmpty()) {
+      byTime.lastEntry().getValue().forEach(segment -> add(segment, List.of()));
     }
   }
 
   @Override
-  public synchronized void dropBefore(long segment) {
-    waiting.headMap(segment).clear();
-    dropBefore = Math.max(dropBefore, segment);
-    queueWrite();
-  }
-
-  /** Why the last write failed, or null if it did not. */
-  @Nullable String failure() {
-    return failure;
-  }
-
-  /** In a quiet mesh the next record may be a minute away. */
-  synchronized void retry() {
-    if (failure != null) {
-      queueWrite();
-    }
-  }
-
-  /** Writes what waits, unless the disk hangs. */
-  @Override
-  public void close() {
+  public void dropBefore(long segment) {
     synchronized (this) {
-      commit();
-      writer.shutdown();
+      firstKept = Math.max(firstKept, segment);
     }
-    try {
-      var _ = writer.awaitTermination(LAST_WRITE_SECONDS, TimeUnit.SECONDS);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
+    journal.putElsewhere();
   }
 
-  private void queueWrite() {
-    if (!isWriteQueued && !writer.isShutdown()) {
-      isWriteQueued = true;
-      lastWrite = CompletableFuture.runAsync(this::writeWaiting, writer);
-    }
-  }
-
-  private void writeWaiting() {
-    NavigableMap<Long, List<StoredRecord>> batch;
-    long firstKept;
-    synchronized (this) {
-      batch = waiting;
-      firstKept = dropBefore;
-      waiting = new TreeMap<>();
-      waitingBytes = 0;
-      dropBefore = 0;
-      isWriteQueued = false;
+  /** Makes all that was appended durable. What it cannot write waits for the next call. */
+  void commit() throws IOException {
+    Batch batch = batch();
+    for (var segment : batch.records.entrySet()) {
+      write(pathOf(segment.getKey()), segment.getValue());
+      written(segment.getKey(), segment.getValue());
     }
     // A record may restate what is dropped, so it is durable first.
-    var written = new TreeSet<Long>();
-    try {
-      for (; !batch.isEmpty(); written.add(batch.pollFirstEntry().getKey())) {
-        write(pathOf(batch.firstKey()), batch.firstEntry().getValue());
-      }
-      if (firstKept > 0) {
-        for (long segment : present().headSet(firstKept)) {
-          if (!written.contains(segment)) {
-            Files.deleteIfExists(pathOf(segment));
-          }
-        }
-      }
-      failure = null;
-    } catch (IOException e) {
-      failure = "cannot write to " + folder + ": " + e.getMessage();
-      LOG.warn("cannot write to {}: {}", folder, e.getMessage());
-      putBack(batch, firstKept);
+    if (batch.firstKept > droppedBefore) {
+      droppedBefore = batch.firstKept;
+      deleteBefore(droppedBefore);
     }
   }
 
-  /** For the next write to try again. */
-  private synchronized void putBack(Map<Long, List<StoredRecord>> unwritten, long firstKept) {
-    dropBefore = Math.max(dropBefore, firstKept);
-    unwritten.forEach((segment, items) -> {
-      waiting.computeIfAbsent(segment, _ -> new ArrayList<>()).addAll(0, items);
-      waitingBytes += items.stream().mapToLong(StoredRecord::size).sum();
-    });
+  /** A file that stays loses nothing, so it fails no commit. The next drop tries again. */
+  private void deleteBefore(long firstSegment) {
+    try {
+      for (long segment : present().headSet(firstSegment)) {
+        Files.deleteIfExists(pathOf(segment));
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot tidy {}: {}", folder, e.toString());
+    }
+  }
+
+  private synchronized void add(long segment, List<StoredRecord> items) {
+    waiting.computeIfAbsent(segment, _ -> new ArrayList<>()).addAll(items);
+    waitingBytes = waitingBytes + bytesOf(items);
+  }
+
+  private synchronized Batch batch() {
+    var records = new TreeMap<Long, List<StoredRecord>>();
+    waiting.forEach((segment, items) -> records.put(segment, List.copyOf(items)));
+    return new Batch(records, firstKept);
+  }
+
+  private synchronized void written(long segment, List<StoredRecord> items) {
+    waiting.computeIfPresent(
+        segment,
+        (_, all) -> {
+          all.subList(0, items.size()).clear();
+          return all.isEmpty() ? null : all;
+        });
+    waitingBytes = waitingBytes - bytesOf(items);
+  }
+
+  private Found read(long segment, Runnable progress) throws IOException {
+    var records = new ArrayList<byte[]>();
+    try (RecordFile file = store.open(pathOf(segment), READ)) {
+      file.scan((item, _) -> {
+        records.add(item.content());
+        progress.run();
+      });
+    }
+    return new Found(records, Files.getLastModifiedTime(pathOf(segment)));
   }
 
   private void write(Path path, List<StoredRecord> items) throws IOException {
@@ -185,7 +156,7 @@ final class FileSegmentLog implements SegmentLog, AutoCloseable {
       try {
         file.write(items, end);
         file.sync();
-        if (end == 0) {
+        if (end == 0 || items.isEmpty()) {
           store.drive().syncFolder(folder);
         }
       } catch (IOException e) {
@@ -201,5 +172,9 @@ final class FileSegmentLog implements SegmentLog, AutoCloseable {
 
   private Path pathOf(long segment) {
     return folder.resolve(segment + SUFFIX);
+  }
+
+  private static long bytesOf(List<StoredRecord> items) {
+    return items.stream().mapToLong(StoredRecord::size).sum();
   }
 }

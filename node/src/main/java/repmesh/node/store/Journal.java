@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.table.SaltedMap;
 import repmesh.node.logbook.Logbook;
@@ -87,17 +88,27 @@ final class Journal {
   }
 
   synchronized void put(StoredRecord item) {
-    // A disk that is merely slow holds the caller up. One that has failed or hangs cannot.
-    while (backlogBytes > sizes.backlogBytes() && failure() == null && !stopped) {
+    if (item.size() > StoredRecord.MAX_BYTES) {
+      overflow();
+    }
+    if (awaitRoom(() -> backlogBytes)) {
+      note(item);
+    }
+  }
+
+  /**
+   * Waits until a queue that commits empty has room, and tells whether the disk takes more. One
+   * that is merely slow holds the caller up. One that has failed or hangs cannot.
+   */
+  synchronized boolean awaitRoom(LongSupplier waitingBytes) {
+    while (waitingBytes.getAsLong() > sizes.backlogBytes() && failure() == null && !stopped) {
       commitWithin(0);
       await(nowNanos() + LOOK_NANOS);
     }
-    if (backlogBytes > sizes.backlogBytes() || item.size() > StoredRecord.MAX_BYTES) {
+    if (waitingBytes.getAsLong() > sizes.backlogBytes()) {
       overflow();
     }
-    if (!gaveUp) {
-      note(item);
-    }
+    return !gaveUp;
   }
 
   /** Something has been put that the next commit's {@link Preparation} makes durable. */

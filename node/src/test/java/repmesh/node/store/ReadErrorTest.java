@@ -123,13 +123,14 @@ class ReadErrorTest {
 
   @Test
   void claimsThatCannotBeReadAreNotTakenForNone() throws IOException {
-    try (var log = new FileSegmentLog(StoreFolder.in(folder, drive))) {
-      log.append(1, page(1));
+    try (var small = new SmallDisk(folder, drive)) {
+      small.disk.segments().append(1, page(1));
     }
-    badUntil = Long.MAX_VALUE;
 
-    try (var log = new FileSegmentLog(StoreFolder.in(folder, drive))) {
-      assertThatThrownBy(() -> log.replay(_ -> {})).hasMessageContaining("1.segment");
+    try (var small = new SmallDisk(folder, drive)) {
+      badUntil = Long.MAX_VALUE;
+      assertThatThrownBy(() -> small.disk.segments().replay(_ -> {}))
+          .hasMessageContaining("1.segment");
     }
   }
 

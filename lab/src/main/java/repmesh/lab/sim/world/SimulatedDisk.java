@@ -3,6 +3,7 @@ package repmesh.lab.sim.world;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -33,7 +34,17 @@ public final class SimulatedDisk implements Disk, SegmentLog {
     }
   }
 
-  private record Write(Consumer<Layer> apply, Runnable whenDurable) {}
+  private enum Kind {
+    VALUE,
+    RECORD,
+    OTHER
+  }
+
+  private record Write(Kind kind, Consumer<Layer> apply, Runnable whenDurable) {
+    Write(Consumer<Layer> apply, Runnable whenDurable) {
+      this(Kind.OTHER, apply, whenDurable);
+    }
+  }
 
   private record Waiter(long writes, Runnable done) {}
 
@@ -77,7 +88,7 @@ public final class SimulatedDisk implements Disk, SegmentLog {
 
   @Override
   public void save(String name, byte[] value) {
-    write(new Write(layer -> layer.values.put(name, value), () -> {}));
+    write(new Write(Kind.VALUE, layer -> layer.values.put(name, value), () -> {}));
   }
 
   @Override
@@ -97,8 +108,8 @@ public final class SimulatedDisk implements Disk, SegmentLog {
 
   @Override
   public void append(long segment, byte[] record) {
-    save(recordName(segment, appended++), record);
-    sync(() -> {});
+    String name = recordName(segment, appended++);
+    write(new Write(Kind.RECORD, layer -> layer.values.put(name, record), () -> {}));
   }
 
   @Override
@@ -204,7 +215,7 @@ public final class SimulatedDisk implements Disk, SegmentLog {
     waiters.clear();
     failure = null;
     double odds = random.nextBoolean() ? 1 : random.nextDouble();
-    unsynced.removeIf(_ -> random.nextDouble() < odds);
+    loseUnsynced(odds);
     if (powerLost) {
       flush(writes);
     }
@@ -212,6 +223,19 @@ public final class SimulatedDisk implements Disk, SegmentLog {
     runs.lose(powerLost ? odds / 4 : 0);
     cache.copyFrom(medium);
     unsynced.forEach(write -> write.apply.accept(cache));
+  }
+
+  /** A value that is left has all the records before it. */
+  private void loseUnsynced(double odds) {
+    boolean isValueLeft = false;
+    for (Iterator<Write> newest = unsynced.descendingIterator(); newest.hasNext(); ) {
+      Kind kind = newest.next().kind;
+      if (random.nextDouble() < odds && !(kind == Kind.RECORD && isValueLeft)) {
+        newest.remove();
+      } else {
+        isValueLeft |= kind == Kind.VALUE;
+      }
+    }
   }
 
   private void putInVault(int reporter, long number, byte[] page) {
