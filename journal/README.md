@@ -76,6 +76,7 @@ Folders:
 
 - [A backlog of blocks, in steps](steps-within-a-budget.md)
 - [A block is `local` until it is certified](local-until-certified.md): *partly replaced by [only-certificates-block](only-certificates-block.md)*
+- [A seat syncs before it vouches](durable-votes.md)
 - [Bugs of blocks that are left open](blocks-left-open.md): *partly replaced by [only-certificates-block](only-certificates-block.md) and [ceiling](ceiling.md)*
 - [Certification: where the code leaves the model](certified-history.md): *partly replaced by [late-certificates](late-certificates.md) and [ceiling](ceiling.md)*
 - [Few claims in flight, and a shorter gap](claims-in-flight.md)

@@ -18,4 +18,4 @@ The case came back once claims were quicker: 3 of 4 runs failed. A seat's data f
 
 **Fix.** Once its data folder fails, a seat writes beside its key, and votes again only when that has synced. The case then held in 5 of 5 runs.
 
-**Left, as unsynced-vote-forgotten.** A seat that loses power, or whose disk fails just after its vote, still forgets it. A sync before each vote would not do: an endorsement is not yet a certificate, so a start could not show its block. Nodes would have to wait until W seats name the certificate as synced, which is one more round for every block.
+**Left, as [unsynced-vote-forgotten](unsynced-vote-forgotten.md), whose fix has since replaced this one.** A seat that loses power, or whose disk fails just after its vote, still forgets it. A sync before each vote would not do: an endorsement is not yet a certificate, so a start could not show its block. Nodes would have to wait until W seats name the certificate as synced, which is one more round for every block.

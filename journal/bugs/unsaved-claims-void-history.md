@@ -11,3 +11,5 @@
 **Test.** `SavedHistoryTest`, `FileSegmentLogTest`
 
 **Cost.** None.
+
+**Since replaced** by [claims-have-their-own-sync](claims-have-their-own-sync.md).

@@ -70,6 +70,9 @@ public final class Certification {
   private final FoundAttacks attacks;
   private final FoundLifts lifts;
   private final InheritedFindings inherited;
+  private final RecalledVotes recalled;
+  private final SavedVotes savedVotes;
+  private final boolean isGuest;
   private final long carriedMillis;
   private final boolean carriesFindings;
   private final OwnFindings findings;
@@ -127,7 +130,12 @@ public final class Certification {
     inherited = new InheritedFindings(rules, certified, history, clock, salt, listener::changed);
     inherited.load(carried.quorums());
     var span = new BlockSpan(rules, membership);
-    attacks = new FoundAttacks(span, tallies, certified, inherited, clock, salt, listener::changed);
+    recalled = new RecalledVotes(certified, freshness, clock, salt, listener::changed);
+    savedVotes = new SavedVotes(machine, history, certified, replica);
+    isGuest = Reporter.isGuest(peers.self());
+    attacks =
+        new FoundAttacks(
+            span, tallies, certified, inherited, recalled, clock, salt, listener::changed);
     lifts =
         new FoundLifts(
             machine.keyFolder().history(), attacks, tallies, certified, gossip, clock, salt);
@@ -137,6 +145,7 @@ public final class Certification {
             attacks,
             lifts,
             inherited,
+            recalled,
             credibility,
             certified,
             history,
@@ -163,6 +172,7 @@ public final class Certification {
     replica.load(signatures);
     membership.judgeSeals(replica.hasForgotten());
     term = membership.term();
+    savedVotes.load(term, recalled::add);
     isNew = history.newestTurnMillis() == NEVER;
     clock.atLeast(history.newestTurnMillis());
     weigh();
@@ -210,9 +220,11 @@ public final class Certification {
     return certified.prefixes();
   }
 
-  /** Not if it has lost its marks with its history, nor while it owes blocks that no page gives. */
+  /**
+   * Not if it has lost its marks with its history, nor while it owes quorums from before its start.
+   */
   public boolean mayStateCeilingTimes() {
-    return !mayHaveForgotten() && inherited.dueSinceMillis() == Long.MAX_VALUE;
+    return !mayHaveForgotten() && findings.carriedSinceMillis() == Long.MAX_VALUE;
   }
 
   public FoundAttacks attacks() {
@@ -314,8 +326,8 @@ public final class Certification {
     Vote vote =
         names.with(
             mostBytes,
-            endorsements.outstanding().stream().filter(isSaid.negate()).toList(),
-            counted.toSay(clock.nowMillis()).stream().filter(isSaid.negate()).toList());
+            toSay(endorsements.outstanding(), isSaid),
+            toSay(counted.toSay(clock.nowMillis()), isSaid));
     counted.said(vote.counted(), clock.nowMillis());
     return ByteWriter.encode((replica.hasForgotten() ? vote.forgotten() : vote)::write);
   }
@@ -392,6 +404,8 @@ public final class Certification {
     certified.rights().review(history.floorMillis(), clock.nowMillis());
     inherited.tick(
         freshness.isCurrent() || (!inherited.isEmpty() && freshness.haveTooFewLeftToCertify()));
+    recalled.tick(this::isInEvidence);
+    savedVotes.tick(!recalled.isEmpty());
     freshness.advanceWatermark(Math.min(tallies.talliedMillis(), findings.certifiedUntilMillis()));
     named.tick(
         Vote.mostBytes(membership.inForce()), freshness.watermarkMillis(), clock.nowMillis());
@@ -420,9 +434,32 @@ public final class Certification {
         .allMatch(seat -> votes.holdsAllOf(seat.number(), sinceMillis));
   }
 
+  /** Whether seats that have fetched this one's pages will certify it, or that it waits. */
+  private boolean isInEvidence(Finding.Quorum quorum) {
+    return quorum.stance() == Stance.ATTACK
+        ? attacks.bearsOut(quorum.prefix(), quorum.millis())
+        : tallies.quorumMillis(quorum.prefix(), Stance.CLEAR) >= quorum.millis()
+            && !tallies.isTooLateToFind(quorum.millis())
+            && !certified.of(quorum.prefix()).hasWaitingLift()
+            && !certified.of(quorum.prefix()).isLifted();
+  }
+
   private void reviewClaims() {
     counted.tick(clock.nowMillis(), !membership.isSealed());
     endorsements.tick(clock.nowMillis());
+    syncVotes();
+  }
+
+  /** Ahead of the next heartbeat, which then need not leave them out. */
+  private void syncVotes() {
+    if (!isGuest) {
+      var _ = savedVotes.synced(endorsements.outstanding());
+      var _ = savedVotes.synced(counted.toSay(clock.nowMillis()));
+    }
+  }
+
+  private List<ClaimRef> toSay(List<ClaimRef> votes, Predicate<ClaimRef> isSaid) {
+    return savedVotes.synced(votes).stream().filter(isSaid.negate()).toList();
   }
 
   private void weigh() {
@@ -462,6 +499,8 @@ public final class Certification {
   private void beginTerm() {
     term = membership.term();
     endorsements.clear();
+    recalled.clear();
+    savedVotes.beginTerm(term);
     replica.beginTerm(this::startOver);
     if (!replica.restsOnThisTerm()
         || clock.nowMillis() - membership.changedMillis() > Timing.PROMISE_MILLIS) {
@@ -487,6 +526,7 @@ public final class Certification {
   private void onClaim(Claim claim) {
     replica.countVotesOn(claim);
     endorsements.consider(claim, clock.nowMillis());
+    syncVotes();
   }
 
   private void reached(Finding finding, Milestone milestone) {
@@ -503,6 +543,7 @@ public final class Certification {
       attacks.certified(quorum.prefix(), quorum.stance());
       lifts.certified(quorum.prefix());
       inherited.certified(quorum.prefix());
+      recalled.certified(quorum.prefix());
       listener.changed(quorum.prefix());
     }
   }

@@ -116,6 +116,15 @@ final class CertifiedFindings {
     };
   }
 
+  /** Whether it has no certificate, and no certified quorum of the other stance outdoes it. */
+  boolean isUndecided(Finding.Quorum quorum) {
+    QuorumTimes times = of(quorum.prefix());
+    return isNew(quorum)
+        && (quorum.stance() == Stance.ATTACK
+            ? quorum.millis() >= times.clearMillis()
+            : quorum.millis() > times.attackMillis());
+  }
+
   void merge(Finding finding, long turnMillis) {
     runningTime.certified(turnMillis);
     debts.noteClaim(turnMillis);

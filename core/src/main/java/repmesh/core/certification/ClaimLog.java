@@ -129,7 +129,6 @@ final class ClaimLog {
     while (load(nameOf(slot, others)).length > 0) {
       disk.save(nameOf(slot, others++), new byte[0]);
     }
-    disk.syncSoon(() -> {});
   }
 
   void dropBefore(long floorMillis) {

@@ -55,6 +55,7 @@ public final class FoundAttacks {
   private final Tallies tallies;
   private final CertifiedFindings certified;
   private final InheritedFindings inherited;
+  private final RecalledVotes recalled;
   private final MeshClock clock;
   private final Consumer<Prefix> changed;
   private final CompactMap<Prefix, Found> due;
@@ -78,6 +79,7 @@ public final class FoundAttacks {
       Tallies tallies,
       CertifiedFindings certified,
       InheritedFindings inherited,
+      RecalledVotes recalled,
       MeshClock clock,
       Salt salt,
       Consumer<Prefix> changed) {
@@ -85,6 +87,7 @@ public final class FoundAttacks {
     this.tallies = tallies;
     this.certified = certified;
     this.inherited = inherited;
+    this.recalled = recalled;
     this.clock = clock;
     this.changed = changed;
     this.due = new CompactMap<>(salt);
@@ -95,6 +98,7 @@ public final class FoundAttacks {
 
   public @Nullable Found of(Prefix prefix) {
     Found found = inEvidence(prefix);
+    found = found != null ? found : recalled.dueBlock(prefix);
     return found != null ? found : inherited.dueBlock(prefix);
   }
 

@@ -49,6 +49,7 @@ final class HistoryReplica {
   private @Nullable Closing synced;
 
   private @Nullable Saved saved;
+  private List<ClaimRef> syncedTips = List.of();
   private long savedFloorMillis = NEVER;
   private long saveDueUptimeMillis;
 
@@ -214,6 +215,11 @@ final class HistoryReplica {
     return synced == closing;
   }
 
+  /** Whether those claims and their certificates would outlive a power cut. */
+  boolean hasSynced(List<ClaimRef> claims) {
+    return history.areCoveredBy(claims, syncedTips);
+  }
+
   private static List<ClaimRef> decode(byte[] claims) {
     return ByteReader.decode(claims, in -> in.list(in.remaining(), ClaimRef::read));
   }
@@ -278,7 +284,8 @@ final class HistoryReplica {
         next.tips.reversed().stream()
             .map(tip -> new ClaimLog.SavedTip(tip, ballots.certificateToSave(tip)))
             .toList(),
-        history.newestTurnMillis());
+        history.newestTurnMillis(),
+        () -> syncedTips = next.tips);
     if (history.floorMillis() > savedFloorMillis) {
       // One floor behind, since the certificates that are surely on the disk still need that much.
       log.dropBefore(savedFloorMillis);

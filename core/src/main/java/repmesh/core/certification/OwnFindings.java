@@ -20,6 +20,7 @@ final class OwnFindings {
   private final FoundAttacks attacks;
   private final FoundLifts lifts;
   private final InheritedFindings inherited;
+  private final RecalledVotes recalled;
   private final Credibility credibility;
   private final CertifiedFindings certified;
   private final CertifiedHistory history;
@@ -31,6 +32,7 @@ final class OwnFindings {
       FoundAttacks attacks,
       FoundLifts lifts,
       InheritedFindings inherited,
+      RecalledVotes recalled,
       Credibility credibility,
       CertifiedFindings certified,
       CertifiedHistory history,
@@ -40,6 +42,7 @@ final class OwnFindings {
     this.attacks = attacks;
     this.lifts = lifts;
     this.inherited = inherited;
+    this.recalled = recalled;
     this.credibility = credibility;
     this.certified = certified;
     this.history = history;
@@ -104,7 +107,7 @@ final class OwnFindings {
     // Turns and toClaim may each put a progress in front.
     Stream<Finding> many =
         Stream.concat(
-                attacks.toClaim(),
+                Stream.concat(recalled.all(), attacks.toClaim()),
                 Stream.concat(inherited.toClaim(turnMillis), lifts.waitsToClaim()))
             .filter(isRipe)
             .limit(Claim.MAX_FINDINGS - 2 - few.size());
@@ -136,6 +139,7 @@ final class OwnFindings {
 
   boolean bearsOut(Finding finding, long turnMillis) {
     return switch (finding) {
+      case Finding.Quorum quorum when recalled.has(quorum) -> true;
       case Finding.Quorum(Stance stance, Prefix prefix, long millis, _) ->
           millis <= inherited.millisOf(prefix, stance)
               || (!awaitsWeights(turnMillis)
@@ -164,7 +168,7 @@ final class OwnFindings {
     long foundMillis =
         Math.min(
             oldest == null ? Long.MAX_VALUE : oldest.foundMillis(), lifts.oldestProvenMillis());
-    return Math.min(foundMillis, inherited.dueSinceMillis());
+    return Math.min(foundMillis, carriedSinceMillis());
   }
 
   /** Of all that has raised an alert, what was in reach by this time is certified. */
@@ -172,7 +176,12 @@ final class OwnFindings {
     FoundAttacks.Found oldest = attacks.oldestDue();
     return Math.min(
         oldest == null ? Long.MAX_VALUE : oldest.sinceMillis(),
-        Math.min(lifts.settledUntilMillis(), inherited.dueSinceMillis()));
+        Math.min(lifts.settledUntilMillis(), carriedSinceMillis()));
+  }
+
+  /** Since when a quorum from before the start has been due, or {@link Long#MAX_VALUE}. */
+  long carriedSinceMillis() {
+    return Math.min(inherited.dueSinceMillis(), recalled.dueSinceMillis());
   }
 
   private Stream<Finding> debts() {

@@ -28,8 +28,6 @@ final class SavedHistory {
   private final List<Claim> unsaved = new ArrayList<>();
   private boolean isComplete;
   private boolean copiesAgree;
-  private boolean hasDataFailed;
-  private boolean isKeyDiskInDoubt;
 
   SavedHistory(Machine machine) {
     this.machine = machine;
@@ -85,18 +83,11 @@ final class SavedHistory {
   }
 
   /**
-   * Whether the folder beside the key takes no writes, so that a wipe would forget what is named
-   * now. Both folders are often on one disk, so a failure of the other takes a write to rule out.
+   * Whether the folder beside the key takes no writes, so that a wipe would forget what is named.
    */
   boolean cannotSave() {
-    isKeyDiskInDoubt |= !hasDataFailed && machine.disk().failure() != null;
-    hasDataFailed = machine.disk().failure() != null;
-    if (isKeyDiskInDoubt && keyDisk.failure() == null) {
-      saveWord();
-    }
     KeyFolder folder = machine.keyFolder();
-    return isKeyDiskInDoubt
-        || keyDisk.failure() != null
+    return keyDisk.failure() != null
         || Stream.of(folder.tail(), folder.marks(), folder.keptPages(), folder.certifiedTime())
             .anyMatch(file -> file.failure() != null);
   }
@@ -107,15 +98,20 @@ final class SavedHistory {
     saveWord();
   }
 
-  /** A claim counts only under a saved certificate, so it waits for the next, and shares its sync. */
+  /**
+   * A claim counts only under a saved certificate, so it waits for the next, and shares its sync.
+   */
   void append(Claim claim) {
     unsaved.add(claim);
   }
 
-  void saveTips(List<ClaimLog.SavedTip> tips, long newestTurnMillis) {
+  /** Calls back once they are synced beside the key. */
+  void saveTips(List<ClaimLog.SavedTip> tips, long newestTurnMillis, Runnable done) {
     ClaimLog.EncodedTips encoded = ClaimLog.encode(tips, newestTurnMillis);
     appendUnsaved();
     inBoth(log -> log.saveTips(encoded));
+    machine.disk().syncSoon(() -> {});
+    keyDisk.syncSoon(done);
   }
 
   /** Calls back once the claims so far would outlive a power cut and a wipe of the data folder. */
@@ -140,7 +136,7 @@ final class SavedHistory {
 
   private void saveWord() {
     keyDisk.save(IS_COMPLETE, new byte[] {(byte) (isComplete ? 1 : 0)});
-    keyDisk.sync(() -> isKeyDiskInDoubt = false);
+    keyDisk.sync(() -> {});
   }
 
   private void appendUnsaved() {

@@ -10,8 +10,10 @@ public interface SegmentLog {
   /** Adds a record to any segment. It is durable before any value that is saved later. */
   void append(long segment, byte[] record);
 
-  /** Visits the segments from the lowest, each in the order of its records. Only at a start, which
-   * it ends by throwing if it cannot read them all. */
+  /**
+   * Visits the segments from the lowest, each in the order of its records. Only at a start, which
+   * it ends by throwing if it cannot read them all.
+   */
   void replay(Consumer<byte[]> visitor);
 
   void dropBefore(long segment);

@@ -143,11 +143,14 @@ public final class Freshness {
         : clock.nowMillis() - meshWatermarkMillis;
   }
 
-  /** Whether the seats that may stand by carried blocks are too few to certify them. */
+  /**
+   * Whether the seats that may stand by quorums from before this start are too few to certify them.
+   */
   public boolean haveTooFewLeftToCertify() {
     Roster roster = membership.inForce();
     int enough = roster.seatCount() - Quorums.wide(roster) + roster.liarsAtMost() + 1;
-    return isRecent(Quorums.reachedBy(enough, roster, seats::settledMillis));
+    long settledMillis = Quorums.reachedBy(enough, roster, seats::settledMillis);
+    return isRecent(settledMillis) && settledMillis >= startedMillis();
   }
 
   /** Whether W seats of that roster have lately named no claim or roster that this node lacks. */

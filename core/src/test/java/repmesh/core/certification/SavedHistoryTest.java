@@ -10,7 +10,6 @@ import repmesh.core.roster.Roster;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
-import repmesh.testing.KnownBug;
 
 /** Of 5 seats, 3 are a wide majority. Seat 2 is all that two of those have in common. */
 class SavedHistoryTest {
@@ -160,7 +159,6 @@ class SavedHistoryTest {
   }
 
   @Test
-  @KnownBug("unsynced-vote-forgotten")
   void aSeatThatLosesPowerBeforeItsVoteIsSyncedMakesNobodyFreshWithoutTheBlock() {
     away.forEach(TestNode::kill);
     List<MemoryFolder> folders = List.of(shared.data(), shared.besideKey());

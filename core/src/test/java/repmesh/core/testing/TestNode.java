@@ -33,7 +33,7 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
   public record Change(long atMillis, Prefix prefix, State from, State to) {}
 
   private static final String HISTORY_VALUES =
-      "certificates-.*|inherited-tips|forks|is-complete|old-votes-.*";
+      "certificates-.*|inherited-tips|forks|is-complete|old-votes-.*|vouched-.*";
 
   private final TestMesh mesh;
   private final int number;

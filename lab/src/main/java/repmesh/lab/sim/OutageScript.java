@@ -7,6 +7,10 @@ import static repmesh.lab.sim.check.Invariant.RECOVERY_IS_IN_TIME;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import repmesh.core.decision.state.State;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
 import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.World;
 
@@ -36,6 +40,29 @@ final class OutageScript {
     cast.start(honest.subList(cast.spare(), honest.size()));
     cast.pass(30_000, 30_000);
     cast.start(honest.subList(0, cast.spare()));
+  }
+
+  /** Disks are slow, and all lose power as the first node shows a block, and again at its lift. */
+  void losePowerAtACertificate() {
+    Prefix prefix = run.stories().newPrefix();
+    for (Kind kind : List.of(Kind.ATTACK, Kind.CLEAR)) {
+      int millis = run.random().nextInt(2_000);
+      run.inject(
+          "slow all disks by " + millis + " ms",
+          () -> honest.forEach(seat -> slowDisks(seat, millis)));
+      cast.tell(honest, kind, prefix, ScriptSeats.BARE);
+      Predicate<SimulatedMachine> shows =
+          seat -> (seat.core().decide(prefix).state() == State.BLOCK) == (kind == Kind.ATTACK);
+      var _ = world.timeline().runUntil(() -> honest.stream().anyMatch(shows), READY_MILLIS);
+      cast.losePower(world.seats());
+      honest.forEach(seat -> slowDisks(seat, 0));
+      cast.pass(1_000, 30_000);
+      cast.start(cast.liars());
+      cast.start(honest.subList(cast.spare(), honest.size()));
+      cast.pass(30_000, 30_000);
+      cast.start(honest.subList(0, cast.spare()));
+      run.demandSettled();
+    }
   }
 
   /**
@@ -193,6 +220,11 @@ final class OutageScript {
       throw RECOVERY_IS_IN_TIME.broken(
           "not all are ready a minute after " + restarted + " started");
     }
+  }
+
+  private static void slowDisks(SimulatedMachine seat, int millis) {
+    seat.disk().setSlower(millis);
+    seat.keyFolder().history().setSlower(millis);
   }
 
   private boolean isIdle(SimulatedMachine seat) {

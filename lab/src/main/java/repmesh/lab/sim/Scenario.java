@@ -39,6 +39,7 @@ public enum Scenario {
   THREE_ISLANDS,
   SLOW_LINKS,
   ACCUSERS_DIE,
+  BLACKOUT_AT_A_CERTIFICATE,
   ONE_DISK,
   NO_AMNESTY,
   REKEY_IN_AN_OUTAGE,
@@ -75,6 +76,7 @@ public enum Scenario {
   int drawRules(RandomGenerator random) {
     return switch (this) {
       case LATE_WIPE,
+          BLACKOUT_AT_A_CERTIFICATE,
           HIDDEN_RENEWAL,
           OLD_CLEARS,
           OUTGROWN_ROSTER,
@@ -130,6 +132,7 @@ public enum Scenario {
       case LIARS_DECIDE -> new CutScript(run)::letLiarsDecide;
       case SLOW_LINKS -> new CutScript(run)::slowTheLinks;
       case ACCUSERS_DIE -> new OutageScript(run)::loseTheAccusers;
+      case BLACKOUT_AT_A_CERTIFICATE -> new OutageScript(run)::losePowerAtACertificate;
       case ONE_DISK -> new OutageScript(run)::keepOneDisk;
       case NO_AMNESTY -> new OutageScript(run)::outlastADebt;
       case REKEY_IN_AN_OUTAGE -> new OutageScript(run)::rekeyAsAllStop;

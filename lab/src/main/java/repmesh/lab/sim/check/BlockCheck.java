@@ -4,6 +4,7 @@ import static java.util.function.Predicate.not;
 import static repmesh.lab.sim.check.Invariant.A_FRESH_NODE_HOLDS_WHAT_IT_MISSED;
 import static repmesh.lab.sim.check.Invariant.A_QUORUM_BLOCKS_WITHIN_TEN_SECONDS;
 import static repmesh.lab.sim.check.Invariant.BLOCKS_END;
+import static repmesh.lab.sim.check.Invariant.CERTIFIED_IS_NEVER_LOST;
 import static repmesh.lab.sim.check.Invariant.CONNECTED_NODES_AGREE;
 import static repmesh.lab.sim.check.Invariant.FRESH_MEANS_CURRENT;
 import static repmesh.lab.sim.check.Invariant.ONLY_A_QUORUM_BLOCKS;
@@ -40,6 +41,7 @@ final class BlockCheck implements Watcher {
   private final Reach reach;
   private final DueLifts lifts;
   private final HoldCheck holds;
+  private final ShownCertificates certified;
   private final Map<SimulatedMachine, ShownSince> shown = new HashMap<>();
 
   /** Most nodes list the same blocks, look after look, and then share one set. */
@@ -50,6 +52,7 @@ final class BlockCheck implements Watcher {
 
   BlockCheck(World world, Reference reference, DueLifts lifts, Reach reach, HoldCheck holds) {
     this.holds = holds;
+    certified = new ShownCertificates(world, reference, holds);
     this.world = world;
     this.reference = reference;
     this.reach = reach;
@@ -61,6 +64,10 @@ final class BlockCheck implements Watcher {
     if (machine.isHonest() && condition == Condition.FRESH) {
       world.timeline().after(0, () -> checkCaughtUp(machine, true));
     }
+  }
+
+  ShownCertificates certified() {
+    return certified;
   }
 
   void check() {
@@ -98,11 +105,19 @@ final class BlockCheck implements Watcher {
         }
       }
     });
+    List<Prefix> shownBlocks = certified.owedBlocks(lacking);
+    List<Prefix> shownLifts = certified.owedLifts();
     fresh.forEach((machine, blocks) -> {
       checkHolds(machine, blocks, due, FRESH_MEANS_CURRENT);
       checkHolds(machine, blocks, staying, FRESH_MEANS_CURRENT);
       checkLifted(machine, blocks, lifted, FRESH_MEANS_CURRENT);
       checkMarked(machine, blocks, cleared);
+      checkHolds(machine, blocks, shownBlocks, CERTIFIED_IS_NEVER_LOST);
+      List<Prefix> unmarked =
+          shownLifts.stream()
+              .filter(prefix -> blocks.contains(prefix) && !machine.core().isInDoubt(prefix))
+              .toList();
+      checkLifted(machine, blocks, unmarked, CERTIFIED_IS_NEVER_LOST);
     });
     Set<Set<Prefix>> distinct = shared(connected);
     for (Prefix prefix : reference.prefixes()) {

@@ -222,7 +222,7 @@ final class HoldCheck implements Watcher {
         || reference.isAccusedByAQuorumOfLiars(prefix, seats);
   }
 
-  private boolean isMisled(SimulatedMachine machine, Prefix prefix) {
+  boolean isMisled(SimulatedMachine machine, Prefix prefix) {
     return misled.getOrDefault(machine, Set.of()).contains(prefix);
   }
 

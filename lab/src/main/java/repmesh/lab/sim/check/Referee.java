@@ -66,6 +66,7 @@ public final class Referee {
     var localBlocks = new LocalBlockCheck(world, holds);
     List.of(lies, custody, reach, rosterCheck, holds, blocks, localBlocks, freshness)
         .forEach(world::watch);
+    world.watch(blocks.certified());
     List.of(
             reference,
             verdictReach,

@@ -260,11 +260,24 @@ final class Reference implements Clients.Listener {
         - (sleptMillis > 0 && machine.core().isInDoubt(prefix) ? sleptMillis : 0);
   }
 
-  /** Liars can backdate their part of a quorum by a whole life, so then only the hold is sure. */
   boolean mayHaveEnded(Prefix prefix) {
+    return mayHaveExpired(prefix) || mayBeLifted(prefix);
+  }
+
+  /** Liars can backdate their part of a quorum by a whole life, so then only the hold is sure. */
+  boolean mayHaveExpired(Prefix prefix) {
     boolean hasLiars = world.everSeated().stream().anyMatch(seat -> !seat.isHonest());
     long lastsMillis = rules.holdMillis() + (hasLiars ? 0 : rules.lifeMillis()) - SKEW_MILLIS;
-    return world.nowMillis() >= firstVoteMillis(prefix) + lastsMillis || mayBeLifted(prefix);
+    return world.nowMillis() >= firstVoteMillis(prefix) + lastsMillis;
+  }
+
+  /** Whether some quorum of accusers may be as new as some quorum of clears. */
+  boolean mayOutdoAClear(Prefix prefix) {
+    long attackMillis = latestQuorumMillis(prefix, true, 0) + SKEW_MILLIS;
+    long backdatedMillis = lies.mostSupport(prefix, false) > 0 ? rules.lifeMillis() : 0;
+    return votesOn(prefix).stream()
+        .anyMatch(
+            vote -> !vote.attack && vote.request.postedMillis() - backdatedMillis <= attackMillis);
   }
 
   /** Clears lift nothing that is newer, and no block is older than every accusation. */

@@ -69,6 +69,10 @@ public final class SimulatedKeyFolder {
     };
   }
 
+  public SimulatedDisk history() {
+    return history;
+  }
+
   public KeyFolder folder() {
     return folder;
   }
