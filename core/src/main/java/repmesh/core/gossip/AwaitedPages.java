@@ -7,7 +7,6 @@ import java.util.stream.IntStream;
 import repmesh.core.host.Timing;
 import repmesh.core.log.PageHeader;
 import repmesh.core.membership.Membership;
-import repmesh.core.time.Doubt;
 import repmesh.core.time.MeshClock;
 
 /**
@@ -19,7 +18,6 @@ public final class AwaitedPages {
   private final HeardLogs logs;
   private final Membership membership;
   private final MeshClock clock;
-  private final long spanMillis;
 
   /** By log, how far this seat has marked it. */
   private long[] marks = {};
@@ -30,11 +28,10 @@ public final class AwaitedPages {
   private long agingMillis = NEVER;
   private long expiredMillis = NEVER;
 
-  AwaitedPages(HeardLogs logs, Membership membership, MeshClock clock, long spanMillis) {
+  AwaitedPages(HeardLogs logs, Membership membership, MeshClock clock) {
     this.logs = logs;
     this.membership = membership;
     this.clock = clock;
-    this.spanMillis = spanMillis;
   }
 
   /** The last page of the log that has been heard, with no awaited page missing before it. */
@@ -128,8 +125,6 @@ public final class AwaitedPages {
 
   /** The horizon stands still while the mesh is stale, but no block outlasts a life and a hold. */
   long expiredMillis() {
-    Doubt doubt = clock.widestDoubt();
-    long gainedMillis = Math.max(doubt.gainedMillis(), doubt.firstGainedMillis());
-    return Math.max(logs.horizonMillis(), clock.nowMillis() - gainedMillis - spanMillis);
+    return Math.max(logs.horizonMillis(), logs.endedMillis());
   }
 }

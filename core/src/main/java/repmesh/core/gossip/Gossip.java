@@ -134,7 +134,7 @@ public final class Gossip {
         new Relayer(peers, clock, membership, routes, holdings, intake, compactItems, listener);
     partners = new Partners(peers, membership, clock, logs, patience, random);
     var holders = new LikelyHolders(peers, membership, routes, logs, random);
-    awaited = new AwaitedPages(logs, membership, clock, rules.spanMillis());
+    awaited = new AwaitedPages(logs, membership, clock);
     var lost = new LostPagePoll(peers, membership, logs, awaited, patience, random);
     refill = new Refill(peers, membership, holdings, intake, holders, lost, patience, random);
     sweeps = new Sweeps(peers, clock, holdings, intake, refill, partners, patience, random);

@@ -135,9 +135,7 @@ final class HeardLog {
         : runs.completeUntilMillis(sinceMillis, lostUpTo);
   }
 
-  /**
-   * How much has been taken from further back than a running mesh looks, since the horizon moved.
-   */
+  /** How much has been taken that is too old to make a block, since the horizon moved. */
   long oldEntries() {
     return oldEntries;
   }

@@ -2,10 +2,10 @@ package repmesh.core.gossip;
 
 import static repmesh.core.host.Timing.NEVER;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Allowance;
@@ -17,11 +17,15 @@ import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
+import repmesh.core.time.Doubt;
 import repmesh.core.time.MeshClock;
 
 /** Every reporter's {@link HeardLog}, and how much of each log is wanted. */
 final class HeardLogs {
   static final long SILENT_MILLIS = Timing.HEARTBEAT_MILLIS + Timing.SPREAD_MILLIS;
+
+  /** Of one log, beyond which an old page must join one. */
+  static final int MOST_RUNS = 1_024;
 
   private final Membership membership;
   private final MeshClock clock;
@@ -33,8 +37,8 @@ final class HeardLogs {
 
   private final Int2ObjectMap<HeardLog> logs = new Int2ObjectOpenHashMap<>();
 
-  /** Logs that have brought as many old pages as any true horizon could need. */
-  private final IntSet sated = new IntOpenHashSet();
+  /** For each log that has brought too many ended pages, up to when no more are wanted. */
+  private final Int2LongMap cuts = new Int2LongOpenHashMap();
 
   private long horizonMillis = NEVER;
 
@@ -288,7 +292,7 @@ final class HeardLogs {
 
   /** The log's pages that are stamped before this are not wanted. */
   long sinceMillis(int reporter) {
-    return sated.contains(reporter) ? Math.max(horizonMillis, oldMillis()) : horizonMillis;
+    return cuts.isEmpty() ? horizonMillis : Math.max(horizonMillis, cuts.get(reporter));
   }
 
   List<PageGap> gaps(HeardLog log, long first, long last, int most) {
@@ -301,22 +305,46 @@ final class HeardLogs {
     return !gaps(log, first, last, 1).isEmpty();
   }
 
-  /** The horizon may be far too low, so the allowance since then is no bound. */
-  void count(Page page, Allowance allowance) {
-    if (page.stampMillis() < oldMillis()) {
-      HeardLog log = of(page.reporter());
-      long leastEntries = Math.round(allowance.pageMillis() / allowance.quotaEntryMillis());
-      log.countOld(Math.max(leastEntries, page.header().statedCount()));
-      if (log.oldEntries() > mostOldEntries(allowance)) {
-        sated.add(page.reporter());
-      }
+  /** No block outlasts a life and a hold, so pages from before this serve only the scoring. */
+  long endedMillis() {
+    Doubt doubt = clock.widestDoubt();
+    long gainedMillis = Math.max(doubt.gainedMillis(), doubt.firstGainedMillis());
+    return clock.nowMillis() - gainedMillis - rules.spanMillis();
+  }
+
+  /**
+   * The horizon may be far too low, so the allowance since then is no bound. But only pages that
+   * can make no block are ever cut, and for good, so no gap opens behind the refill.
+   *
+   * @return whether the log is cut for the first time
+   */
+  boolean count(Page page, Allowance allowance) {
+    if (page.stampMillis() >= oldMillis() || page.stampMillis() >= endedMillis()) {
+      return false;
     }
+    HeardLog log = of(page.reporter());
+    long leastEntries = Math.round(allowance.pageMillis() / allowance.quotaEntryMillis());
+    log.countOld(Math.max(leastEntries, page.header().statedCount()));
+    return log.oldEntries() > mostOldEntries(allowance)
+        && cuts.put(page.reporter(), Math.min(oldMillis(), endedMillis())) == NEVER;
+  }
+
+  /**
+   * Each run takes memory, and a liar could date one for every other page of an outage. A page that
+   * is refused stays missing, and the refill joins it to a run.
+   */
+  boolean hasRoomFor(Page page) {
+    PageRuns runs = of(page.reporter()).runs();
+    return runs.count() < MOST_RUNS
+        || page.stampMillis() >= oldMillis()
+        || runs.has(page.number() - 1)
+        || runs.has(page.number() + 1);
   }
 
   void moveHorizon(long millis) {
     if (millis > horizonMillis) {
       horizonMillis = millis;
-      sated.clear();
+      cuts.values().removeIf(cutMillis -> cutMillis <= millis);
       for (HeardLog log : logs.values()) {
         log.horizonMoved(millis);
         changed(log);

@@ -1,5 +1,6 @@
 package repmesh.core.gossip;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
@@ -83,13 +84,18 @@ final class ItemIntake {
    * Returns whether anything of it was new. That costs the peer nothing: its author's budgets pay.
    */
   boolean take(int peer, Item item, Source source) {
+    return take(peer, item, source, peer == peers.self());
+  }
+
+  /** {@code mayOpenARun}: however many its log has. */
+  private boolean take(int peer, Item item, Source source, boolean mayOpenARun) {
     SignedHead signed = item.signed();
     if (!mayTake(signed)) {
       return false;
     }
     HeardLog log = logs.of(item.reporter());
     Page page = item.page();
-    Fit fit = page == null ? Fit.USELESS : fitOf(page, log);
+    Fit fit = page == null ? Fit.USELESS : fitOf(page, log, mayOpenARun);
     Heartbeat heartbeat = newHeartbeat(item, log);
     boolean isBareHead = page == null && item.sections() == null;
     if (fit == Fit.USELESS && heartbeat == null && !isBareHead) {
@@ -153,13 +159,15 @@ final class ItemIntake {
     return clock.isKnown() && !isAhead(signed) && logs.followsHeartbeats(signed.reporter());
   }
 
-  /** Takes the answer to a refill, in which each log's pages go down. */
-  void takeRefilled(int peer, List<Page> pages) {
+  /** Takes the answer to a refill. Each log's pages go down, so the rest can join the first. */
+  void takeRefilled(int peer, List<Page> pages, boolean wasAsked) {
+    var begun = new IntOpenHashSet();
     for (Page page : pages) {
       boolean isChained =
           listener.isSettled(page.reporter(), page.number())
               && logs.of(page.reporter()).runs().beginsAfter(page);
-      take(peer, Item.of(page, null), isChained ? Source.CHAINED : Source.FETCHED);
+      boolean isFirst = wasAsked && begun.add(page.reporter());
+      take(peer, Item.of(page, null), isChained ? Source.CHAINED : Source.FETCHED, isFirst);
     }
   }
 
@@ -194,7 +202,7 @@ final class ItemIntake {
   }
 
   /** One page from before the horizon is of use too: it shows that nothing below it is wanted. */
-  private Fit fitOf(Page page, HeardLog log) {
+  private Fit fitOf(Page page, HeardLog log, boolean mayOpenARun) {
     if (!logs.followsPages(page.reporter())) {
       return Fit.USELESS;
     }
@@ -207,6 +215,7 @@ final class ItemIntake {
                 || logs.lacksAny(log, page.number(), page.number())
                 || page.number() > log.highest())
             && holdings.cache().hasRoomFor(page.reporter())
+            && (mayOpenARun || logs.hasRoomFor(page))
             && isAdmitted(page)
         ? Fit.UNHEARD
         : Fit.USELESS;
@@ -255,7 +264,10 @@ final class ItemIntake {
       logs.changed(log);
       return false;
     }
-    logs.count(page, allowanceFor(page));
+    // What is on this node's disk was within the bound when it came.
+    if (source != Source.SAVED && logs.count(page, allowanceFor(page))) {
+      diagnostics.count("logs_cut_short");
+    }
     logs.changed(log);
     if (source == Source.CHAINED) {
       holdings.saved().addUnchecked(page, clock.nowMillis());

@@ -1,6 +1,7 @@
 package repmesh.core.gossip;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -26,7 +27,7 @@ final class LostPagePoll {
   private final RandomGenerator random;
   private final Every polls = new Every(Timing.SPREAD_MILLIS / 2);
 
-  /** All the missing pages of some logs. Empty between polls. */
+  /** The oldest gaps of some logs, since a log is given up from its start. Empty between polls. */
   private final List<PageGap> gaps = new ArrayList<>();
 
   /** The first has been asked. */
@@ -58,11 +59,14 @@ final class LostPagePoll {
     if (!gaps.isEmpty() || !polls.isDue(patience.nowMillis())) {
       return;
     }
-    unserved
-        .get()
-        .mapToObj(log -> awaited.missing(log, MAX_GAPS))
-        .filter(ofLog -> gaps.size() + ofLog.size() < MAX_GAPS)
-        .forEachOrdered(gaps::addAll);
+    // In any order, or logs that liars keep open would take all the room.
+    var lacking = new ArrayList<>(unserved.get().boxed().toList());
+    Collections.shuffle(lacking, random);
+    for (int i = 0; i < lacking.size() && gaps.size() < MAX_GAPS; i++) {
+      awaited.missing(lacking.get(i), Integer.MAX_VALUE).reversed().stream()
+          .limit(MAX_GAPS - gaps.size())
+          .forEachOrdered(gaps::add);
+    }
     seatsLeft = membership.directory().roster().listed();
     if (gaps.isEmpty() || seatsLeft.stream().anyMatch(seat -> logs.isSilent(seat.number()))) {
       gaps.clear();
@@ -71,8 +75,12 @@ final class LostPagePoll {
     }
   }
 
+  boolean awaits(int peer, GossipMessage.Refilled answer) {
+    return !gaps.isEmpty() && answer.nonce() == nonce && peer == seatsLeft.getFirst().number();
+  }
+
   void answered(int peer, GossipMessage.Refilled answer) {
-    if (gaps.isEmpty() || answer.nonce() != nonce || peer != seatsLeft.getFirst().number()) {
+    if (!awaits(peer, answer)) {
       return;
     }
     // A full answer says nothing of the rest.

@@ -79,6 +79,10 @@ final class PageRuns {
     runs.put(0L, top);
   }
 
+  int count() {
+    return runs.size();
+  }
+
   boolean has(long number) {
     return atOrBelow(number).lastNumber >= number;
   }

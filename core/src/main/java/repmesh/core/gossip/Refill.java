@@ -345,13 +345,14 @@ final class Refill {
 
   /** Only pages that were asked for, and now are heard, show that the holder may have more. */
   private void onRefilled(int peer, GossipMessage.Refilled refilled) {
-    intake.takeRefilled(peer, refilled.pages());
+    Question question = questions.get(peer);
+    boolean isAnswer = question != null && question.nonce == refilled.nonce();
+    intake.takeRefilled(peer, refilled.pages(), isAnswer || lost.awaits(peer, refilled));
     lost.answered(peer, refilled);
     if (refilled.isFull()) {
       servedMillis = patience.nowMillis();
     }
-    Question question = questions.get(peer);
-    if (question == null || question.nonce != refilled.nonce()) {
+    if (question == null || !isAnswer) {
       return;
     }
     timeouts.remove(peer);

@@ -283,6 +283,87 @@ class RefillTest {
         .isBetween(mostEntries / 2 / PageHeader.MAX_ENTRIES, mostEntries / PageHeader.MAX_ENTRIES);
   }
 
+  /** More pages than the bound on old ones, from the ten minutes before an outage of fifteen. */
+  @Test
+  void noBoundCutsPagesThatCanStillMakeABlock() {
+    var mesh = new GossipMesh(3, 3, 13);
+    mesh.horizonMillis = mesh.nowMillis() - 25 * 60_000;
+    List<Page> pages = pastPages(mesh, 12_000, 50, mesh.horizonMillis);
+    pages.forEach(mesh.node(0)::store);
+    mesh.awaitHeard(60_000, ALL, pages.subList(0, 1));
+
+    mesh.node(1).kill();
+    mesh.node(1).start();
+
+    mesh.await(60_000, () -> isComplete(mesh, 1, pages));
+    assertThat(mesh.running()).allMatch(node -> node.hasHeard(pages));
+  }
+
+  @Test
+  void whatTheBoundHasCutStaysCutWhenTheHorizonMoves() {
+    var mesh = new GossipMesh(3, 3, 12);
+    mesh.horizonMillis = NEVER;
+    storePast(mesh, 3_000, 10_000, PageHeader.MAX_ENTRIES);
+    mesh.run(20_000);
+
+    mesh.horizonMillis = 1;
+    mesh.run(15_000);
+
+    assertThat(mesh.node(1).gossip().heardUntilMillis(0)).isGreaterThan(mesh.nowMillis() - 2_000);
+    assertThat(mesh.node(1).count("logs_cut_short")).isPositive();
+  }
+
+  @Test
+  void aLiarsOldPagesLeaveOnlySoManyGapsAndYetAllCanBeFetched() {
+    var mesh = new GossipMesh(3, 3, 14);
+    mesh.horizonMillis = NEVER;
+    mesh.await(20_000, () -> mesh.running().allMatch(node -> node.gossip().sweptMillis() > NEVER));
+    mesh.node(0).kill();
+    List<Page> pages = pastPages(mesh, 6_000, 50, mesh.nowMillis() - 25 * 60_000);
+    for (int i = 1; i < pages.size(); i += 2) {
+      mesh.slip(2, 1, pages.get(i));
+      mesh.run(2);
+    }
+    mesh.run(1_000);
+    assertThat(pages)
+        .filteredOn(page -> mesh.node(1).heardMillis(page) != NEVER)
+        .hasSizeBetween(1, HeardLogs.MOST_RUNS);
+
+    pages.forEach(mesh.node(2)::store);
+    mesh.node(2).kill();
+    mesh.node(2).start();
+
+    mesh.await(120_000, () -> isComplete(mesh, 1, pages));
+  }
+
+  @Test
+  void lostPagesAreGivenUpHoweverManyGapsTheyLeave() {
+    var mesh = new GossipMesh(3, 3, 15);
+    List<Page> pages = pastPages(mesh, 1_200, 50, mesh.nowMillis() - 120_000);
+    List<Page> left = pages.stream().filter(page -> page.number() % 2 == 0).toList();
+    left.forEach(mesh.node(0)::store);
+    mesh.run(20_000);
+    left.forEach(page -> mesh.slip(2, 1, page));
+    mesh.awaitHeard(10_000, seat -> seat == 1, left);
+
+    AwaitedPages awaited = mesh.node(1).gossip().awaited();
+    awaited.followMarks(new long[] {pages.size(), 0, 0});
+
+    assertThat(awaited.missing()).isNotEmpty();
+    mesh.await(30_000, () -> awaited.missing().isEmpty());
+  }
+
+  private static boolean isComplete(GossipMesh mesh, int node, List<Page> pages) {
+    return mesh.node(node).gossip().completeUntilMillis(0, pages.getFirst().stampMillis())
+        >= pages.getLast().stampMillis();
+  }
+
+  private static List<Page> pastPages(GossipMesh mesh, int count, long gapMillis, long fromMillis) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> mesh.node(0).signer.next(fromMillis + i * gapMillis, 1))
+        .toList();
+  }
+
   /** The pages say that they have so many entries, and have none that can be read. */
   private static List<Page> storePast(GossipMesh mesh, int count, long gapMillis, int entries) {
     List<Page> pages =
