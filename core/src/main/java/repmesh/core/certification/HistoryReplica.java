@@ -5,6 +5,7 @@ import static repmesh.core.host.Timing.NEVER;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -88,11 +89,34 @@ final class HistoryReplica {
       ballots.settle();
     }
     ballots.settle();
+    loadEarlierTerm(tips);
     saved = log.copiesAgree() ? toSave(history.tips()) : null;
     save();
     log.judge(
         clock.savedMillis(),
         ballots.missing().isEmpty() ? Long.MAX_VALUE : history.newestTurnMillis());
+  }
+
+  /**
+   * A proof is saved as soon as it comes, since a node must never go back to an earlier roster. If
+   * the last run ended before it had the closing's claims, this one goes on as that did: with what
+   * the earlier term had certified, and without a vote, until {@link #beginTerm}.
+   */
+  private void loadEarlierTerm(List<ClaimLog.SavedTip> tips) {
+    Closing closing = proof == null ? null : proof.closing();
+    if (closing == null || history.holdsAll(decode(closing.claims()))) {
+      return;
+    }
+    List<ClaimRef> before = history.tips();
+    Stream<ClaimRef> earlier =
+        tips.stream()
+            .filter(
+                tip -> tip.certificate().heartbeats().stream().noneMatch(membership::isOfThisTerm))
+            .map(ClaimLog.SavedTip::ref);
+    ballots.handOver(Stream.concat(claimsOfClosings(), earlier));
+    ballots.settle();
+    ballots.handOver(claimsOfClosings());
+    proof = history.tips().equals(before) ? proof : null;
   }
 
   /** Whether this seat may have named claims, or known of forks, that it no longer holds. */
@@ -157,8 +181,12 @@ final class HistoryReplica {
   void followClosings() {
     if (!closings.equals(membership.closings())) {
       closings = membership.closings();
-      ballots.handOver(closings.stream().flatMap(it -> decode(it.claims()).stream()));
+      ballots.handOver(claimsOfClosings());
     }
+  }
+
+  private Stream<ClaimRef> claimsOfClosings() {
+    return closings.stream().flatMap(it -> decode(it.claims()).stream());
   }
 
   /** Whether it holds the term's closing, and nothing that only an earlier term certified. */

@@ -10,6 +10,7 @@ import repmesh.core.roster.Roster;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
 
 /** Of 5 seats, 3 are a wide majority. Seat 2 is all that two of those have in common. */
 class SavedHistoryTest {
@@ -173,6 +174,37 @@ class SavedHistoryTest {
     story.mesh.run(10_000);
 
     story.always(20_000, node -> !isCertified || Story.blocksIfFresh(node));
+  }
+
+  @Test
+  void aNodeThatHasTheProofOfARosterButNotItsClosingStartsWithItsBlocks() {
+    TestNode absent = story.mesh.node(4);
+    story.block(0, 2);
+    story.mesh.run(2_000);
+    absent.kill();
+    story.say(Kind.ATTACK, Story.prefix(1), 0, 2);
+    story.mesh.run(2_000);
+    story.publish(story.mesh.founders().roster().move("sensor-0", "elsewhere:7300"));
+    story.await(node -> node.core().rosterInForce().version() == 2);
+    story.mesh.cut(seat -> seat >= 3);
+    story.mesh.filter((_, _, frame) -> MessageType.of(frame) != MessageType.CLAIMS);
+
+    for (int start = 0; start < 3; start++) {
+      absent.start();
+      story.mesh.run(11_000);
+      assertThat(absent.core().rosterInForce().version()).isEqualTo(2);
+      assertThat(Story.blocks(absent)).as("after %d restarts", start).isTrue();
+      absent.kill();
+    }
+
+    story.mesh.filter((_, _, _) -> true);
+    story.mesh.heal();
+    absent.start();
+    story.awaitReady();
+    assertThat(absent.core().decisions().isCertified(Story.prefix(1))).isTrue();
+    story.mesh.nodes().subList(0, 2).forEach(TestNode::kill);
+    story.say(Kind.ATTACK, Story.prefix(2), 2, 4);
+    story.await(node -> Story.blocks(node) && node.core().decisions().isCertified(Story.prefix(2)));
   }
 
   @Test
