@@ -102,7 +102,7 @@ public final class EvidenceStore {
     this.salt = salt;
     long lifeMillis = rules.lifeMillis();
     table = new PrefixTable(salt);
-    retention = new Retention();
+    retention = new Retention(EvidenceBudget.keptMillis(rules));
     budget = new EvidenceBudget(weights.roster());
     retention.shareOut(budget.shareOf(0), budget.shareOf(Reporter.FIRST_GUEST));
     verdicts = new SortedVerdicts(table, pages, retention);

@@ -35,6 +35,20 @@ final class MinuteCounts {
     return count;
   }
 
+  /** The highest count of minutes that lie within so long a time together. */
+  long mostWithin(long millis) {
+    long most = 0;
+    long count = 0;
+    for (int oldest = 0, newest = 0; oldest < used; oldest += 2) {
+      count += pairs[oldest + 1];
+      for (; pairs[newest] - pairs[oldest] >= millis; newest += 2) {
+        count -= pairs[newest + 1];
+      }
+      most = Math.max(most, count);
+    }
+    return most;
+  }
+
   void add(long minuteMillis, long count) {
     int at = 0;
     while (at < used && pairs[at] > minuteMillis) {

@@ -13,9 +13,10 @@ import repmesh.core.log.EvidenceBudget;
 import repmesh.core.roster.Reporter;
 
 /**
- * Which verdicts still count. Each reporter keeps as many of its newest minutes as fit in its share
- * of the {@link EvidenceBudget}. That depends on its pages alone, so all nodes keep the same, and
- * within its allowance it loses none that still matter.
+ * Which verdicts still count. A reporter that writes more than its share of the {@link
+ * EvidenceBudget} in the time that the share is for loses its oldest minutes. That depends on its
+ * pages alone, so all nodes keep the same. Within its allowance it loses none, however long the
+ * horizon stands still, unless memory is short: that is noted, and made up for.
  */
 final class Retention {
   private static final long MINUTE_MILLIS = 60_000;
@@ -43,6 +44,7 @@ final class Retention {
   /** By key: when the last minute began that it lost to a flood of its own. */
   private final Int2LongMap floods = new Int2LongAVLTreeMap();
 
+  private final long keptMillis;
   private long mostOfSeat;
   private long mostOfGuest;
   private long horizonMillis = NEVER + 1;
@@ -55,6 +57,11 @@ final class Retention {
   private long held;
   private long dropped;
   private long expired;
+
+  /** A share holds what the quota gives in {@code keptMillis}. */
+  Retention(long keptMillis) {
+    this.keptMillis = keptMillis;
+  }
 
   void shareOut(long ofSeat, long ofGuest) {
     mostOfSeat = ofSeat;
@@ -218,10 +225,12 @@ final class Retention {
 
   private void holdToShare(Log log) {
     boolean isGuest = Reporter.isGuest(log.reporter);
-    while (log.verdicts > (isGuest ? mostOfGuest : mostOfSeat)) {
+    while (isGuest
+        ? log.verdicts > mostOfGuest
+        : log.verdicts > mostOfSeat && log.minutes.mostWithin(keptMillis) > mostOfSeat) {
       dropOldest(log);
       overdrafts += isGuest ? 0 : 1;
-      // While the horizon stands still, an honest seat outgrows its share too, but more slowly.
+      // The minutes before a flood go with it, but are no part of it.
       long fromMillis = log.floorMillis - MINUTE_MILLIS;
       if (!isGuest && log.newestMillis - fromMillis <= EvidenceBudget.LEAST_KEPT_MILLIS) {
         floods.put(log.reporter, fromMillis);

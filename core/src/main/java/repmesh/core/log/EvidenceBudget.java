@@ -189,7 +189,7 @@ public final class EvidenceBudget {
   }
 
   /** Verdicts are dropped a minute at a time. */
-  private static long keptMillis(Rules rules) {
+  public static long keptMillis(Rules rules) {
     return rules.memoryMillis() + 60_000;
   }
 

@@ -128,8 +128,26 @@ class RoomForLiarsTest {
 
     var flooders = new ArrayList<Integer>();
     store.forEachFlooder(flooders::add);
-    assertThat(store.hasKept(0, START_MILLIS)).isFalse();
+    assertThat(store.hasKept(0, START_MILLIS)).isTrue();
     assertThat(flooders).containsExactly(1);
+  }
+
+  @Test
+  void aFloodLongAgoCostsTheSameWheneverItIsHeard() {
+    int perPage = (int) (budget.shareOf(0) / 20);
+    var pages = new ArrayList<>(IntStream.range(0, 40).boxed().toList());
+    for (int seed = 0; seed < 8; seed++) {
+      EvidenceStore store = store();
+      for (int page : pages) {
+        // Thirty pages in five minutes, and then one in every third minute.
+        long sinceMillis = page < 30 ? page * STEP_MILLIS : (page - 24) * 180_000L;
+        store.file(0, START_MILLIS + sinceMillis, accusations(page * perPage, perPage));
+      }
+
+      assertThat(store.hasKept(0, START_MILLIS + 119_999)).isFalse();
+      assertThat(store.hasKept(0, START_MILLIS + 120_000)).isTrue();
+      Collections.shuffle(pages, new Random(seed));
+    }
   }
 
   @Test
