@@ -20,7 +20,7 @@ import repmesh.core.roster.Roster;
  * DUE     -> SEALED  a {@link Seal}: W new seats are ready. No seat acts under an earlier term again
  * SEALED  -> CLOSED  a {@link SignedClosing}: W old seats have signed all that they confirmed
  * CLOSED  -> STEADY  a {@link TermProof}: W new seats hold that closing
- * SEALED, CLOSED -> SEALED  the seal of a later term
+ * SEALED, CLOSED -> SEALED  the seal of a later term. A CLOSED seat is ready only for a forced one
  * DUE     -> STEADY  W seats are ready for a mesh's first roster, which closes nothing
  * </pre>
  */
@@ -270,7 +270,27 @@ final class RosterChange {
     }
     return terms.proof() == null
         ? isFirst(due) || mayFound
-        : unableToClose(nowMillis).isEmpty() && successor.isReadyFor(due.roster());
+        : mayMoveOnTo(due.term(), nowMillis)
+            && unableToClose(nowMillis).isEmpty()
+            && successor.isReadyFor(due.roster());
+  }
+
+  /**
+   * To pass a sealed term over takes W of its keys beside W old ones, and a machine runs only one.
+   * Once the closing is signed, the old ones may be stopped at any moment.
+   */
+  private boolean mayMoveOnTo(Term later, long nowMillis) {
+    Seal last = seals.last();
+    if (last == null || !later.isAfter(last.term())) {
+      return true;
+    }
+    Roster sealed = subjects().sealed;
+    long sinceMillis = nowMillis - Membership.WORD_MILLIS;
+    return phase() == Phase.SEALED
+        && sealed.seats().stream()
+                .filter(it -> words.says(it.number(), sinceMillis, _ -> true))
+                .count()
+            >= Quorums.wide(sealed);
   }
 
   /**
