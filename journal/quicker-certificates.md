@@ -88,7 +88,7 @@ At `7f1aa480` seeds 6, 15, 16, 23 and 24 of `weightless-liars` among 11 fail, wi
 
 `ClosingRows.propose` closes the log of a key that is given up at the maker's own mark. It returns before the last resort for a split log, which ends it ahead of the fork. A seat objects to a head that is off its own chain. So every proposal has two objections or four, where one is allowed. It was the same after 29 s, and no later rule changes that.
 
-As a trial, we let such a log take that last resort too. Seed 6 then passes. That is not in the code: it came too late for the model and the last check, and nobody has shown that it keeps every acknowledged page that the survivors hold.
+As a trial, we let such a log take that last resort too. Seed 6 then passes. That is not in the code: it came too late for the model and the last check, and nobody has shown that it keeps every acknowledged page that the survivors hold. It was [fixed later](bugs/fork-stalls-a-forced-roster.md) in another way.
 
 ## Wrong guesses
 

@@ -9,7 +9,14 @@
  * Sets of honest seats are bit masks. There are no channels: a word that was ever given can be
  * counted at any time, and any seat can be late for as long as it likes, which covers every cut.
  * Liars have no state. They say all that completes a count, until they fall silent for good.
+ *
+ * With PAGES, one closing is checked over a longer log instead: it covers every page that may have
+ * been acknowledged and that a survivor holds, and nothing is added after it.
  */
+
+#ifdef PAGES
+#include "rosters-pages.h"
+#else
 
 #ifndef SEATS
 #define SEATS 5 /* honest ones, in all terms together */
@@ -301,3 +308,4 @@ init {
     break
   od
 }
+#endif

@@ -1,11 +1,10 @@
 package repmesh.core.handover;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -17,6 +16,7 @@ import repmesh.core.log.Head;
 import repmesh.core.membership.Closers;
 import repmesh.core.membership.Closing;
 import repmesh.core.membership.Closing.Row;
+import repmesh.core.membership.LogQuorums;
 import repmesh.core.membership.Membership;
 import repmesh.core.replication.Replication;
 import repmesh.core.replication.finality.Finality;
@@ -24,18 +24,17 @@ import repmesh.core.replication.finality.SavedMark;
 import repmesh.core.roster.Reporter;
 
 /**
- * Makes and judges what a closing says of the logs, for one seal.
+ * Makes and judges what a closing says of the logs, for one seal. A row covers every page that may
+ * have been acknowledged and that a survivor holds: by its head, or by a listed page that the next
+ * term endorses once it is shown.
  *
- * <p>With every honest seat running, some row of each log always gets W consents. Either at most f
- * seats have pledged a page that the others cannot get, and the rest are W; or over f say so, and
- * then the others can list it unseen.
+ * <p>With every honest seat running, some row of each log gets W consents. Either at most f seats
+ * have pledged a page that the others cannot get, and the rest are W; or over f say so, and then
+ * the others can list it unseen.
  */
 final class ClosingRows {
-  /** Of all the heartbeats of one seat. */
-  private static final int MOST_PAGES_OF_A_SEAT = 16 * HandoverSection.MAX_UNCOVERED;
-
-  private static final Comparator<Head> IN_ORDER =
-      Comparator.comparingLong(Head::number).thenComparing(Head::hash, (a, b) -> a.compareBytes(b));
+  /** In all rows, the pages that one survivor's word puts there. A closing must fit a frame. */
+  private static final int MOST_ON_ONE_WORD = 16_384;
 
   private final int self;
   private final Membership membership;
@@ -43,16 +42,10 @@ final class ClosingRows {
   private final Replication replication;
   private final Closers closers;
   private final BitSet oldSeats = new BitSet();
+  private final StatedPages stated = new StatedPages();
 
-  /**
-   * The keys that a forced roster gives up. They may have written on, so their logs have no end.
-   */
-  private final BitSet givenUp = new BitSet();
-
-  /** By log, the seats that say that they have pledged each page. */
-  private final Map<Integer, Map<Head, BitSet>> pledgers = new TreeMap<>();
-
-  private final Int2IntOpenHashMap pagesOfSeat = new Int2IntOpenHashMap();
+  /** Lost seats alone may have acknowledged these. Later marks do not count, or none might end. */
+  private final Int2LongMap marksAtSeal = new Int2LongOpenHashMap();
 
   ClosingRows(
       int self,
@@ -66,22 +59,11 @@ final class ClosingRows {
     this.replication = replication;
     this.closers = closers;
     membership.inForce().seats().forEach(seat -> oldSeats.set(seat.number()));
-    if (!closers.areOldSeats()) {
-      oldSeats.stream().filter(key -> !closers.roster().isSeated(key)).forEach(givenUp::set);
-    }
+    logs().forEach(log -> marksAtSeal.put((int) log, finality.mark(log).number()));
   }
 
   void heard(int seat, List<PledgedPage> pages) {
-    for (PledgedPage it : pages) {
-      if (pagesOfSeat.get(seat) < MOST_PAGES_OF_A_SEAT) {
-        BitSet seats =
-            pledgers
-                .computeIfAbsent(it.log(), _ -> new TreeMap<>(IN_ORDER))
-                .computeIfAbsent(it.page(), _ -> new BitSet());
-        pagesOfSeat.addTo(seat, seats.get(seat) ? 0 : 1);
-        seats.set(seat);
-      }
-    }
+    stated.heard(seat, pages);
   }
 
   /**
@@ -112,9 +94,7 @@ final class ClosingRows {
     return Stream.concat(
             closing.rows().stream()
                 .flatMap(row -> row.heads().map(it -> new PledgedPage(row.log(), it))),
-            pledgers.entrySet().stream()
-                .flatMap(log ->
-                    log.getValue().keySet().stream().map(it -> new PledgedPage(log.getKey(), it))))
+            stated.all())
         .filter(it -> membership.directory().find(it.log()) != null)
         .filter(it -> it.page().number() > finality.mark(it.log()).number())
         .map(PledgedPage::log)
@@ -123,56 +103,76 @@ final class ClosingRows {
         .toList();
   }
 
-  /** What this seat has pledged and the closing lacks, with the pages just before. */
+  /** What this seat has pledged and the closing lacks, with as many pages before as fit. */
   List<PledgedPage> uncovered(Closing closing) {
-    var rows = new TreeMap<Integer, Row>();
-    closing.rows().forEach(row -> rows.put(row.log(), row));
-    var pages = new ArrayList<PledgedPage>();
-    logs()
-        .forEach(log -> {
-          Row row = rows.getOrDefault(log, new Row(log, Head.NONE));
-          if ((!row.isClosed() || givenUp.get(log)) && !covers(row)) {
-            long last = pledged(log);
-            long first = Math.min(last, Math.max(row.head().number(), finalPage(log)) + 1);
-            LongStream.rangeClosed(Math.max(first, last - SavedMark.MAX_BEFORE), last)
-                .mapToObj(number -> finality.onLine(log, number))
-                .<Head>flatMap(Stream::ofNullable)
-                .forEach(page -> pages.add(new PledgedPage(log, page)));
-            awaited(log).forEach(page -> pages.add(new PledgedPage(log, page)));
-          }
-        });
-    return pages;
+    var byLog = new TreeMap<Integer, Row>();
+    closing.rows().forEach(row -> byLog.put(row.log(), row));
+    List<Row> rows =
+        logs()
+            .map(log -> byLog.getOrDefault(log, new Row(log, Head.NONE)))
+            .filter(row -> !staysClosed(row.log()) && !covers(row))
+            .toList();
+    int share = HandoverSection.MAX_UNCOVERED / Math.max(1, rows.size());
+    int most = Math.max(SavedMark.MAX_BEFORE + 1, share);
+    return rows.stream()
+        .flatMap(row -> uncovered(row, most).map(page -> new PledgedPage(row.log(), page)))
+        .toList();
+  }
+
+  /** Its last pages may be lost, and any before them be the last that was acknowledged. */
+  private Stream<Head> uncovered(Row row, int most) {
+    int log = row.log();
+    long last = pledged(log);
+    long covered = Math.max(finalPage(log), isOnLine(log, row.head()) ? row.head().number() : 0);
+    long first = Math.min(last, covered + 1);
+    // A thief may have led this seat far beyond the pages that were acknowledged.
+    int oldest = isSplit(log) ? most / 2 : 0;
+    Stream<Head> own =
+        Stream.of(
+                LongStream.range(first, Math.min(last, first + oldest)),
+                LongStream.rangeClosed(Math.max(first, last - most + oldest + 1), last),
+                row.heads().mapToLong(Head::number).filter(it -> it > covered))
+            .flatMapToLong(numbers -> numbers)
+            .distinct()
+            .mapToObj(number -> onLine(log, number))
+            .flatMap(Stream::ofNullable);
+    return Stream.concat(own, awaited(log).stream());
   }
 
   private Row propose(int log, boolean isLastResort) {
-    Row carried = finality.unsettledRow(log);
-    if (carried != null && carried.isClosed()) {
-      return carried;
+    if (staysClosed(log)) {
+      return Objects.requireNonNull(finality.unsettledRow(log));
     }
-    if (givenUp.get(log)) {
-      return new Row(log, finality.mark(log), List.of(), oldSeats);
+    if (isLastResort && isSplit(log) && !isGivenUp(log)) {
+      long number = Math.max(membership.forkedBy(log) - 1, widelyPledged(log));
+      return new Row(log, atMost(log, number), List.of(), oldSeats);
     }
-    if (isLastResort && isSplit(log)) {
-      Head beforeFork = finality.onLine(log, Math.max(0, membership.forkedBy(log) - 1));
-      boolean isLater = beforeFork != null && beforeFork.number() > finalPage(log);
-      return new Row(
-          log,
-          beforeFork != null && isLater ? beforeFork : finality.finalHead(log),
-          List.of(),
-          oldSeats);
+    long reach = reach(log);
+    var listed = new TreeSet<>(StatedPages.IN_ORDER);
+    listed.addAll(awaited(log));
+    if (isLastResort || isGivenUp(log)) {
+      vouchedFor(log).filter(it -> it.number() > finalPage(log)).forEach(listed::add);
     }
-    List<Head> beyond =
-        Stream.concat(awaited(log).stream(), isLastResort ? vouchedFor(log) : Stream.empty())
-            .filter(it -> it.number() > finalPage(log))
-            .collect(Collectors.toCollection(() -> new TreeSet<>(IN_ORDER)))
-            .stream()
-            .limit(Row.MAX_BEYOND)
-            .toList();
-    long mark = finality.mark(log).number();
-    Head head =
-        finality.onLine(
-            log, beyond.isEmpty() ? mark : Math.min(mark, beyond.getFirst().number() - 1));
-    return new Row(log, head == null ? finality.finalHead(log) : head, beyond, new BitSet());
+    long beforeRivals =
+        listed.stream()
+            .filter(it -> it.number() <= reach && !isOnLine(log, it))
+            .mapToLong(it -> Math.min(it.number(), forkedBy(log)) - 1)
+            .findFirst()
+            .orElse(reach);
+    Head head = atMost(log, beforeRivals);
+    // Seats whose pledges find no room object, so the closing waits until others have got them.
+    var beyond = new TreeSet<>(StatedPages.IN_ORDER);
+    listed.reversed().stream()
+        .filter(it -> it.number() > head.number())
+        .limit(Row.MAX_BEYOND)
+        .forEach(beyond::add);
+    if (isGivenUp(log)) {
+      stated.of(log, _ -> true).toList().reversed().stream()
+          .filter(it -> it.number() > reach && !listed.contains(it))
+          .limit(Math.min(roomOnOneWord(), Row.MAX_BEYOND - beyond.size()))
+          .forEach(beyond::add);
+    }
+    return new Row(log, head, List.copyOf(beyond), closedBy(log));
   }
 
   private boolean accepts(Row row, boolean isLastResort) {
@@ -180,40 +180,92 @@ final class ClosingRows {
     if (membership.directory().find(log) == null) {
       return false;
     }
-    Row carried = finality.unsettledRow(log);
-    if (carried != null && carried.isClosed()) {
-      return row.equals(carried);
+    if (staysClosed(log)) {
+      return row.equals(finality.unsettledRow(log));
     }
     if (!isOnLine(log, row.head()) || !remembers(log)) {
       return false;
     }
+    if (isGivenUp(log)) {
+      // New seats can jump to a head, but may find no way to a page that is only listed.
+      return row.closedBy().equals(closedBy(log))
+          && covers(row)
+          && unvouched(row) <= roomOnOneWord()
+          && (isLastResort || row.head().number() >= pledged(log));
+    }
     if (row.isClosed()) {
       return row.closedBy().equals(oldSeats)
           && row.beyond().isEmpty()
-          && (givenUp.get(log)
-              ? covers(row) || isLastResort
-              : isLastResort && isSplit(log) && row.head().number() >= finalPage(log));
+          && isLastResort
+          && isSplit(log)
+          && row.head().number() >= Math.max(finalPage(log), widelyPledged(log));
     }
-    return !givenUp.get(log)
-        && covers(row)
-        && row.beyond().stream()
-            .allMatch(it ->
-                isOnLine(log, it)
-                    || awaited(log).contains(it)
-                    || vouchedFor(log).anyMatch(it::equals));
+    return covers(row) && unvouched(row) == 0;
   }
 
+  /** How many of the row's listed pages may be made up. */
+  private long unvouched(Row row) {
+    int log = row.log();
+    if (row.beyond().isEmpty()) {
+      return 0;
+    }
+    var known = new TreeSet<>(StatedPages.IN_ORDER);
+    known.addAll(awaited(log));
+    vouchedFor(log).forEach(known::add);
+    return row.beyond().stream().filter(it -> !known.contains(it) && !isOnLine(log, it)).count();
+  }
+
+  private int roomOnOneWord() {
+    return Math.max(1, MOST_ON_ONE_WORD / membership.directory().reporters().size());
+  }
+
+  /** A page that is listed alone will be endorsed, so it must be no rival of this seat's. */
   private boolean covers(Row row) {
     int log = row.log();
+    long reach = reach(log);
     return row.beyond().containsAll(awaited(log))
-        && row.heads().anyMatch(it -> it.number() >= pledged(log) && isOnLine(log, it));
+        && row.heads().anyMatch(it -> it.number() >= pledged(log) && isOnLine(log, it))
+        && row.beyond().stream()
+            .filter(it -> it.number() <= reach)
+            .map(it -> onLine(log, it.number()))
+            .allMatch(own -> own != null && row.beyond().contains(own));
   }
 
   private boolean isUntouched(int log) {
     return pledged(log) == 0
         && finality.unsettledRow(log) == null
-        && !givenUp.get(log)
+        && !isGivenUp(log)
         && remembers(log);
+  }
+
+  /**
+   * Whether a forced roster leaves the log with only what the survivors have. That goes again for a
+   * log that an earlier closing has left without an end, since a holder may have come back.
+   */
+  private boolean isGivenUp(int log) {
+    int key = membership.directory().get(log).sponsor();
+    List<Reporter> keys = closers.roster().rows();
+    if (closers.areOldSeats() || key >= keys.size() || !keys.get(key).retired()) {
+      return false;
+    }
+    Row carried = finality.unsettledRow(log);
+    return carried == null ? oldSeats.get(key) : !(carried.isClosed() && isSplit(log));
+  }
+
+  private boolean staysClosed(int log) {
+    Row carried = finality.unsettledRow(log);
+    return carried != null && carried.isClosed() && !isGivenUp(log);
+  }
+
+  /** A key that is given up may have written on, so its log has no end. */
+  private BitSet closedBy(int log) {
+    Row carried = finality.unsettledRow(log);
+    if (carried != null && carried.isClosed()) {
+      return carried.closedBy();
+    }
+    return isGivenUp(log) && oldSeats.get(membership.directory().get(log).sponsor())
+        ? oldSeats
+        : new BitSet();
   }
 
   /** Where the old seats are given up, whatever a seat has is all that there is. */
@@ -227,9 +279,26 @@ final class ClosingRows {
     return membership.hasForked(log) || membership.isUnsettled(log);
   }
 
-  /** An author's signature counts as its mark. */
+  private long forkedBy(int log) {
+    return membership.hasForked(log) ? membership.forkedBy(log) : Long.MAX_VALUE;
+  }
+
+  /** The last page that the row must cover. An author's signature counts as its mark. */
   private long pledged(int log) {
-    return Math.max(finality.pledged(log).number(), log == self ? replication.lastSigned() : 0);
+    long pledged = finality.pledged(log).number();
+    if (isGivenUp(log)) {
+      return Math.max(pledged, Math.min(marksAtSeal.get(log), reach(log)));
+    }
+    Head limit = finality.limit(log);
+    return limit != null
+        ? limit.number()
+        : Math.max(pledged, log == self ? replication.lastSigned() : 0);
+  }
+
+  /** How far this seat may speak for its line. Beyond an earlier closing, that can be a thief's. */
+  private long reach(int log) {
+    Head limit = isGivenUp(log) ? null : finality.limit(log);
+    return Math.min(finality.mark(log).number(), limit == null ? Long.MAX_VALUE : limit.number());
   }
 
   private long finalPage(int log) {
@@ -239,20 +308,49 @@ final class ClosingRows {
   /** What an earlier closing has listed, and this seat's line has yet to reach. */
   private List<Head> awaited(int log) {
     Row carried = finality.unsettledRow(log);
-    return carried == null
-        ? List.of()
-        : carried.heads().filter(it -> it.number() > finalPage(log) && !isOnLine(log, it)).toList();
+    if (carried == null) {
+      return List.of();
+    }
+    long reach = reach(log);
+    return carried
+        .heads()
+        .filter(it -> it.number() > finalPage(log))
+        .filter(it -> it.number() > reach || !it.equals(finality.onLine(log, it.number())))
+        .toList();
   }
 
   /** An honest seat has pledged each of these. */
   private Stream<Head> vouchedFor(int log) {
-    return pledgers.getOrDefault(log, Map.of()).entrySet().stream()
-        .filter(it -> it.getValue().cardinality() > closers.roster().liarsAtMost())
-        .map(Map.Entry::getKey);
+    return stated.of(log, seats -> seats.cardinality() > closers.roster().liarsAtMost());
+  }
+
+  /**
+   * The last page of a split log's line that has the pledges of an acknowledgement, or 0. W of
+   * those are honest, so a row that ends there needs nobody else. The author is one of the liars.
+   */
+  private long widelyPledged(int log) {
+    boolean countsAuthor = closers.roster().isSeated(log) && closers.roster().liarsAtMost() > 0;
+    int needed = LogQuorums.of(closers.roster()).toAcknowledge() - (countsAuthor ? 1 : 0);
+    return stated
+        .of(log, seats -> seats.cardinality() - (seats.get(log) ? 1 : 0) >= needed)
+        .filter(it -> isOnLine(log, it))
+        .mapToLong(Head::number)
+        .max()
+        .orElse(0);
+  }
+
+  /** The line's page of that number, or else the final head. */
+  private Head atMost(int log, long number) {
+    Head page = number > finalPage(log) ? onLine(log, number) : null;
+    return page == null ? finality.finalHead(log) : page;
   }
 
   private boolean isOnLine(int log, Head page) {
-    return page.equals(finality.onLine(log, page.number()));
+    return page.equals(onLine(log, page.number()));
+  }
+
+  private @Nullable Head onLine(int log, long number) {
+    return number > reach(log) ? null : finality.onLine(log, number);
   }
 
   private Stream<Integer> logs() {

@@ -33,6 +33,7 @@ import repmesh.core.membership.TurnOrder;
 import repmesh.core.policy.Policy;
 import repmesh.core.replication.Replication;
 import repmesh.core.replication.finality.Finality;
+import repmesh.core.roster.Forced;
 import repmesh.core.time.MeshClock;
 import repmesh.core.wire.MessageType;
 
@@ -303,13 +304,23 @@ public final class Handover {
     turn.unchecked.clear();
     var signed =
         new SignedClosing(now.term, turn.proposal.closing(), List.copyOf(turn.checked.values()));
-    boolean hearsObjections = !now.closers.areOldSeats() && !now.isLastResort();
-    if (hearsObjections
-        && (clock.uptimeMillis() - turn.cameUptimeMillis < 2 * ROUND_MILLIS
-            || turn.checked.values().stream().anyMatch(it -> !it.except().isEmpty()))) {
-      return null;
+    return signed.isComplete(now.closers) && !awaitsSurvivors(now, turn) ? signed : null;
+  }
+
+  /**
+   * One survivor may have the last copy of a page. So only a proposal that comes after the wait,
+   * and so lists what each has stated, can do without a seat's consent.
+   */
+  private boolean awaitsSurvivors(Attempt now, Turn turn) {
+    if (now.closers.areOldSeats()
+        || turn.cameUptimeMillis - now.beganUptimeMillis >= Timing.PROMISE_MILLIS) {
+      return false;
     }
-    return signed.isComplete(now.closers) ? signed : null;
+    boolean hasHeardAll =
+        Forced.is(now.seal.roster())
+            ? turn.checked.size() == now.closers.roster().seatCount()
+            : clock.uptimeMillis() - turn.cameUptimeMillis >= 2 * ROUND_MILLIS;
+    return !hasHeardAll || turn.checked.values().stream().anyMatch(it -> !it.except().isEmpty());
   }
 
   private void askForMissed(Attempt now) {

@@ -21,13 +21,13 @@ public record Closing(long turnMillis, List<Row> rows, byte[] claims, Hash polic
   /**
    * Where one log stands.
    *
-   * @param beyond later pages that seats have pledged, and that not all could check. Nothing after
-   *     the head is pledged until the log's line has passed through all of them
-   * @param closedBy if not empty, the key has forked or is gone, and nothing after the head is ever
+   * @param beyond later pages that seats have pledged, and that not all could check. Nothing but
+   *     these is endorsed until the log's line has passed through all of them
+   * @param closedBy if not empty, the key has forked or is gone, and nothing that the row lacks is
    *     pledged again. These are the seats whose marks can still prove a later page. Never changed
    */
   public record Row(int log, Head head, List<Head> beyond, BitSet closedBy) {
-    public static final int MAX_BEYOND = 32;
+    public static final int MAX_BEYOND = 256;
 
     public Row(int log, Head head) {
       this(log, head, List.of(), new BitSet());

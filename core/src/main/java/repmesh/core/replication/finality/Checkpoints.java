@@ -311,8 +311,8 @@ public final class Checkpoints {
         .sorted()
         .map(log -> {
           Line line = marks.line(log);
-          Head limit = line.atMost(marks.handedOver().limit(log));
-          if (!limit.equals(line.mark())) {
+          Head limit = marks.handedOver().limit(log);
+          if (limit != null && limit.number() < line.mark().number()) {
             return new Checkpoint.Row(log, limit);
           }
           boolean isSplit = line.waitedMillis(clock.uptimeMillis()) >= SPLIT_MILLIS;
@@ -378,9 +378,10 @@ public final class Checkpoints {
     }
     Line line = marks.line(row.log());
     long number = row.head().number();
+    Head limit = marks.handedOver().limit(row.log());
     return marks.mayEndorse(row.log(), number)
         && number >= line.finalHead().number()
-        && number <= marks.handedOver().limit(row.log())
+        && (limit == null || number <= limit.number())
         && row.head().equals(line.at(number));
   }
 

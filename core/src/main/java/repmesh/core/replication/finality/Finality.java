@@ -110,7 +110,10 @@ public final class Finality {
     if (!isCutOff()) {
       marks.pledge(reporter, Head.NONE);
     }
-    return marks.line(reporter).pledged();
+    // A page that comes after its key's last closing is not in the log.
+    Head end = unsettledRow(reporter) == null ? limit(reporter) : null;
+    Head pledged = pledged(reporter);
+    return end != null && end.number() < pledged.number() ? end : pledged;
   }
 
   /** The last page of the line for which this node has given its word. */
@@ -126,6 +129,11 @@ public final class Finality {
   /** What the term's closing says of the log, if that is closed, or the line has yet to meet it. */
   public Closing.@Nullable Row unsettledRow(int reporter) {
     return marks.handedOver().unsettled(reporter);
+  }
+
+  /** The last page of the line that the term's closing lets this seat endorse, or null for any. */
+  public @Nullable Head limit(int reporter) {
+    return marks.handedOver().limit(reporter);
   }
 
   /** The log has at least so many pages, by its final head or by the term's closing. */

@@ -1,36 +1,43 @@
 package repmesh.core.replication.finality;
 
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Head;
 import repmesh.core.membership.Closing;
 
 /**
- * The rows of the term's closing that this node's lines have yet to meet. Until a line has passed
- * through every head of its row, its next page may be a rival of an acknowledged one.
+ * What the term's closing lets this node say of each log. Until a line has passed through every
+ * head of its row, its next page may be a rival of an acknowledged one. A retired key's log ends
+ * with its row.
  */
 final class HandedOverLogs {
+  private static final Comparator<Head> BY_NUMBER = Comparator.comparingLong(Head::number);
+
   private final IntFunction<Line> lines;
+  private final IntPredicate isRetired;
   private final Map<Integer, Closing.Row> unsettled = new TreeMap<>();
+  private @Nullable Map<Integer, Closing.Row> rows;
 
-  private final Int2LongMap lastPages = new Int2LongOpenHashMap();
-
-  HandedOverLogs(IntFunction<Line> lines) {
+  /**
+   * @param isRetired whether the term in force has retired the log's key
+   */
+  HandedOverLogs(IntFunction<Line> lines, IntPredicate isRetired) {
     this.lines = lines;
+    this.isRetired = isRetired;
   }
 
   void begin(Closing closing) {
+    var byLog = new TreeMap<Integer, Closing.Row>();
+    closing.rows().forEach(row -> byLog.put(row.log(), row));
+    rows = byLog;
     unsettled.clear();
-    lastPages.clear();
-    closing.rows().forEach(row -> lastPages.put(row.log(), row.head().number()));
-    closing.rows().stream()
-        .filter(row -> !isMet(row))
-        .forEach(row -> unsettled.put(row.log(), row));
+    unsettled.putAll(byLog);
+    unsettled.values().removeIf(this::isMet);
   }
 
   Closing.@Nullable Row unsettled(int log) {
@@ -49,17 +56,41 @@ final class HandedOverLogs {
 
   /** The number of the head that the closing has for the log. */
   long lastPage(int log) {
-    return lastPages.get(log);
+    return rowOf(log).head().number();
   }
 
-  /** The highest page of its line for which this node may give its word. */
-  long limit(int log) {
+  /** The highest page of its line for which this node may give its word, or null for any. */
+  @Nullable Head limit(int log) {
     Closing.Row row = unsettled(log);
-    if (row == null) {
-      return Long.MAX_VALUE;
+    if (row == null && (rows == null || !isRetired.test(log))) {
+      return null;
     }
     Line line = lines.apply(log);
-    return Math.max(line.finalHead().number(), has(line, row.head()) ? row.head().number() : 0);
+    Head last = row == null ? rowOf(log).heads().max(BY_NUMBER).orElseThrow() : passed(line, row);
+    return last.number() > line.finalHead().number() ? last : line.finalHead();
+  }
+
+  /**
+   * The last listed page before the first that the line lacks. Each seat that consented had its own
+   * page of that number listed, so no acknowledged page is a rival of this one.
+   */
+  private static Head passed(Line line, Closing.Row row) {
+    if (!has(line, row.head())) {
+      return Head.NONE;
+    }
+    long lacked =
+        row.beyond().stream()
+            .sorted(BY_NUMBER)
+            .filter(it -> !has(line, it))
+            .mapToLong(Head::number)
+            .findFirst()
+            .orElse(Long.MAX_VALUE);
+    return row.heads().filter(it -> it.number() < lacked).max(BY_NUMBER).orElse(row.head());
+  }
+
+  private Closing.Row rowOf(int log) {
+    Closing.Row row = rows == null ? null : rows.get(log);
+    return row == null ? new Closing.Row(log, Head.NONE) : row;
   }
 
   private boolean isMet(Closing.Row row) {

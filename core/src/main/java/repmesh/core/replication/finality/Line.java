@@ -189,11 +189,6 @@ final class Line {
     return head;
   }
 
-  /** The mark, or the page with that number if that is lower, or else the final head. */
-  Head atMost(long number) {
-    return number >= mark.number() ? mark : Objects.requireNonNullElse(at(number), finalHead);
-  }
-
   @Nullable Head inMemory(long number) {
     Head marked = number == mark.number() ? mark : recent.get(number);
     if (marked != null || number < finalHead.number()) {

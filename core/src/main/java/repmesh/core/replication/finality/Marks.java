@@ -24,6 +24,7 @@ import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageStore;
+import repmesh.core.log.StoredPage;
 import repmesh.core.membership.Closing;
 import repmesh.core.membership.Membership;
 import repmesh.core.roster.Reporter;
@@ -65,7 +66,7 @@ final class Marks {
    */
   private final Set<Integer> unlearnt = new TreeSet<>();
 
-  private final HandedOverLogs handedOver = new HandedOverLogs(this::line);
+  private final HandedOverLogs handedOver = new HandedOverLogs(this::line, this::isRetired);
   private long version;
   private long markVersion;
   private long finalVersion;
@@ -189,14 +190,28 @@ final class Marks {
    */
   void begin(Closing closing) {
     for (Closing.Row row : closing.rows()) {
+      boolean jumps = row.head().number() > line(row.log()).mark().number();
       if (row.head().number() > line(row.log()).finalHead().number()) {
         change(row.log(), line -> line.join(row.head(), clock.uptimeMillis()));
+      }
+      if (jumps && row.isClosed() && !membership.hasForked(row.log())) {
+        markHeldAfter(row.log(), row.head());
       }
       row.heads().forEach(head -> line(row.log()).heardOf(head.number()));
     }
     handedOver.begin(closing);
     if (!hasLostMarks && !unlearnt.isEmpty()) {
       trust();
+    }
+  }
+
+  /** The disk of a seat that stood in for a holder may have the only copy of the log's end. */
+  private void markHeldAfter(int log, Head head) {
+    long end = pages.shelf().firstMissing(log, head.number() + 1) - 1;
+    StoredPage next = end > head.number() ? pages.get(log, head.number() + 1) : null;
+    StoredPage last = next == null ? null : pages.get(log, end);
+    if (next != null && last != null && next.page().header().previous().equals(head.hash())) {
+      resume(log, new SavedMark(last.page().head()));
     }
   }
 
@@ -263,6 +278,12 @@ final class Marks {
         && clock.uptimeMillis() - savedMillis >= Math.max(Timing.TICK_MILLIS, restMillis())) {
       save();
     }
+  }
+
+  private boolean isRetired(int log) {
+    Reporter author = membership.directory().find(log);
+    List<Reporter> rows = membership.inForce().rows();
+    return author != null && author.sponsor() < rows.size() && rows.get(author.sponsor()).retired();
   }
 
   private long restMillis() {

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
@@ -18,6 +19,7 @@ import repmesh.core.log.Allowance;
 import repmesh.core.log.Head;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.StoredPage;
+import repmesh.core.membership.Closing;
 import repmesh.core.membership.Membership;
 import repmesh.core.replication.finality.Finality;
 
@@ -48,12 +50,14 @@ final class MarkCatchUp {
   private final Finality finality;
   private final PageSearches searches;
   private final MarkPolls polls;
+  private final FinalHeadPolls finalHeads;
 
   private final Map<Integer, Stall> stalls = new TreeMap<>();
   private final Deque<Integer> unreviewed = new ArrayDeque<>();
   private final IntSet running = new IntOpenHashSet();
   private final Map<Integer, Offered> offers = new TreeMap<>();
   private final Map<Integer, Finality.Extent> exhausted = new TreeMap<>();
+  private List<Integer> awaited = List.of();
 
   private record Offered(List<StoredPage> pages, MarkPoll poll) {}
 
@@ -63,7 +67,8 @@ final class MarkCatchUp {
       Membership membership,
       Finality finality,
       PageSearches searches,
-      MarkPolls polls) {
+      MarkPolls polls,
+      RandomGenerator random) {
 
     this.clock = clock;
     this.signatures = signatures;
@@ -71,6 +76,7 @@ final class MarkCatchUp {
     this.finality = finality;
     this.searches = searches;
     this.polls = polls;
+    finalHeads = new FinalHeadPolls(polls, random);
   }
 
   /** When a checkpoint, or most witnesses, last showed nothing beyond the log's mark. */
@@ -83,9 +89,12 @@ final class MarkCatchUp {
   /**
    * @param doubted logs that may have gone on, though nothing shows it
    * @param held logs that cannot wait for the next checkpoint either
+   * @param awaitedLogs those of the doubted that hold a change of roster up
    */
-  void tick(List<Integer> doubted, Set<Integer> held) {
+  void tick(List<Integer> doubted, Set<Integer> held, List<Integer> awaitedLogs) {
+    awaited = awaitedLogs;
     List.copyOf(offers.keySet()).forEach(this::settle);
+    finalHeads.tick();
     doubted.forEach(log -> review(log, Timing.TICK_MILLIS));
     held.stream().filter(finality::isBehind).forEach(log -> review(log, Timing.SPREAD_MILLIS));
     if (unreviewed.isEmpty()) {
@@ -109,17 +118,29 @@ final class MarkCatchUp {
         && stall.backoff.isDue(clock.uptimeMillis())
         && (mayPoll || finality.markHeader(log) == null)
         && running.add(log)) {
-      fetch(log, stall.mark, isUrgent ? PageSearches.Reach.HOLDERS : PageSearches.Reach.FEW);
+      // A page that a closing names may have one copy left, at a seat that is no holder.
+      PageSearches.Reach usual = isUrgent ? PageSearches.Reach.HOLDERS : PageSearches.Reach.FEW;
+      fetch(log, stall.mark, isNamedByAClosing(log) ? PageSearches.Reach.ALL : usual);
     }
+  }
+
+  /** Whether a closing, proposed or in force, has pages beyond the mark. */
+  private boolean isNamedByAClosing(int log) {
+    Closing.Row row = finality.unsettledRow(log);
+    long mark = finality.mark(log).number();
+    return awaited.contains(log) || (row != null && row.heads().anyMatch(it -> it.number() > mark));
   }
 
   private Stall stall(int log) {
     Head mark = finality.mark(log);
     Stall stall = stalls.get(log);
     if (stall == null || !stall.mark.equals(mark)) {
-      stall =
-          new Stall(
-              mark, clock.uptimeMillis(), new Backoff(LONGEST_BACKOFF_MILLIS), new ArrayList<>());
+      long askingAllMillis =
+          isNamedByAClosing(log)
+              ? Repair.BACKOFF_MILLIS_PER_SEAT * membership.inForce().seatCount()
+              : 0;
+      var backoff = new Backoff(Math.max(LONGEST_BACKOFF_MILLIS, askingAllMillis));
+      stall = new Stall(mark, clock.uptimeMillis(), backoff, new ArrayList<>());
       stalls.put(log, stall);
     }
     return stall;
@@ -145,6 +166,9 @@ final class MarkCatchUp {
         query,
         found -> {
           if (found.pages().isEmpty()) {
+            if (isNamedByAClosing(log)) {
+              finalHeads.ask(log);
+            }
             giveUp(log, found.mostAnswered() && refused.isEmpty());
             refused.clear();
           } else if (last == null) {
@@ -175,6 +199,11 @@ final class MarkCatchUp {
       offers.remove(log);
       polls.close(offered.poll);
       followOrRefuse(log, offered.pages, isBorneOut);
+      if (isNamedByAClosing(log)
+          && offered.poll.laterFinalHeads().stream()
+              .anyMatch(it -> it.number() > finality.mark(log).number())) {
+        finalHeads.ask(log);
+      }
     }
   }
 

@@ -19,9 +19,11 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
+import repmesh.core.membership.Closers;
 import repmesh.core.membership.Closing;
 import repmesh.core.membership.LogQuorums;
 import repmesh.core.membership.Membership;
+import repmesh.core.membership.Seal;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.roster.Roster;
 import repmesh.core.route.Router;
@@ -90,6 +92,10 @@ final class MarkPoll {
 
   int log() {
     return log;
+  }
+
+  Head sought() {
+    return sought;
   }
 
   int answers() {
@@ -279,24 +285,62 @@ final class MarkPoll {
     if (said.number() <= settled) {
       return null;
     }
-    int needed = new LogQuorums(seats.size()).toVouch();
-    List<Head> stated =
-        reports.entrySet().stream()
-            .filter(it -> it.getKey() != log && sources.isSeat(it.getKey()))
-            .map(it -> it.getValue().finalHead())
-            .filter(head -> head.number() > settled)
-            .toList();
+    int needed = vouchersNeeded();
+    List<Head> stated = laterFinalHeads();
     if (stated.size() < needed) {
       return null;
     }
-    return Collections.frequency(stated, said) >= needed
-        ? said
-        : stated.stream()
-            .filter(head -> head.equals(finality.inMemory(log, head.number())))
-            .sorted(Comparator.comparingLong(Head::number).reversed())
-            .skip(needed - 1L)
-            .findFirst()
-            .orElse(null);
+    if (Collections.frequency(stated, said) >= needed) {
+      return said;
+    }
+    if (sought.number() > settled
+        && vouchers()
+                .filter(it -> it.hasSought() && it.finalHead().number() >= sought.number())
+                .count()
+            >= needed) {
+      return sought;
+    }
+    return stated.reversed().stream()
+        .filter(head -> head.equals(finality.inMemory(log, head.number())))
+        .skip(needed - 1L)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The final heads beyond this node's that seats state, the lowest first. */
+  List<Head> laterFinalHeads() {
+    long settled = finality.finalHead(log).number();
+    return vouchers()
+        .map(MarkReport::finalHead)
+        .filter(head -> head.number() > settled)
+        .sorted(Comparator.comparingLong(Head::number))
+        .toList();
+  }
+
+  private Stream<MarkReport> vouchers() {
+    IntList few = fewSurvivors();
+    return reports.entrySet().stream()
+        .filter(it ->
+            few == null
+                ? it.getKey() != log && sources.isSeat(it.getKey())
+                : few.contains((int) it.getKey()))
+        .map(Map.Entry::getValue);
+  }
+
+  private int vouchersNeeded() {
+    IntList few = fewSurvivors();
+    return few == null ? new LogQuorums(seats.size()).toVouch() : few.size() / 2 + 1;
+  }
+
+  /** The seats that a forced roster keeps, if those may be too few to vouch. Most then do. */
+  private @Nullable IntList fewSurvivors() {
+    Seal seal = membership.openSeal();
+    Closers closers = seal == null ? null : membership.closersFor(seal);
+    if (closers == null || closers.areOldSeats()) {
+      return null;
+    }
+    IntList kept = IntArrayList.toList(seats.intStream().filter(closers.roster()::isSeated));
+    return kept.size() > new LogQuorums(seats.size()).toVouch() ? null : kept;
   }
 
   private void followTerm() {

@@ -139,8 +139,9 @@ final class MarkPolls {
       if (finality.savedThrough(log) < mark.number()) {
         finality.saveSoon();
       }
+      // A closing may name a page that this seat has marked, and can no longer pledge.
       boolean hasSought =
-          ask.sought().number() <= mark.number()
+          (ask.sought().number() <= mark.number() || !finality.mayPledge(log))
               && ask.sought().equals(finality.onLine(log, ask.sought().number()));
       replication
           .router()

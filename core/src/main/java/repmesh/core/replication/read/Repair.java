@@ -63,7 +63,7 @@ final class Repair {
   private static final long RECHECK_MILLIS_PER_QUESTION = 4;
 
   /** A search in vain asks every seat, so the time between two grows with the mesh. */
-  private static final long BACKOFF_MILLIS_PER_SEAT = 1_000;
+  static final long BACKOFF_MILLIS_PER_SEAT = 1_000;
 
   /**
    * LACKING -> WHOLE when a pass has got all and is synced; LACKING -> SHORT when passes have long

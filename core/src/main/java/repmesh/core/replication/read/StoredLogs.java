@@ -135,7 +135,9 @@ public final class StoredLogs {
     reads =
         new LogReads(
             self, machine, pages, finality, replication, searches, expiry, polls, isGenuine);
-    catchUp = new MarkCatchUp(machine.clock(), signatures, membership, finality, searches, polls);
+    catchUp =
+        new MarkCatchUp(
+            machine.clock(), signatures, membership, finality, searches, polls, machine.random());
     missedEnds = new MissedEnds(clock, gossip, finality, polls);
     splitLogs = new SplitLogs(machine.clock(), membership, finality, polls);
     heardPages = new HeardPages(machine, pages, finality);
@@ -396,7 +398,7 @@ public final class StoredLogs {
     if (mayDoubt && uptimeMillis - unfreshMillis >= Timing.PROMISE_MILLIS) {
       mayDoubt = suspected.addAll(doubted());
     }
-    catchUp.tick(suspected, heldLogs);
+    catchUp.tick(suspected, heldLogs, awaited);
     polls.tick();
     relearning.tick();
     reads.tick();

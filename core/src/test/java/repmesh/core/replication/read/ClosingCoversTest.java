@@ -1,0 +1,330 @@
+package repmesh.core.replication.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.replication.read.Reads.FINAL_MILLIS;
+import static repmesh.core.replication.read.Reads.entries;
+import static repmesh.core.replication.read.Reads.readAt;
+import static repmesh.core.replication.read.Reads.synced;
+import static repmesh.core.replication.read.Reads.verdict;
+import static repmesh.core.replication.read.Reads.write;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.log.LogRetention;
+import repmesh.core.membership.Quorums;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.Rules;
+import repmesh.core.roster.SignedRoster;
+import repmesh.core.testing.FakeSigner;
+import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
+
+/**
+ * A closing covers every page that may have been acknowledged and that a survivor holds, and
+ * nothing is added after it. The log is that of seat 0.
+ */
+class ClosingCoversTest {
+  private static final long MINUTE = 60_000;
+
+  /** Until the roster is in force no seat gets a page that it lacks, so the closing lists them. */
+  @ParameterizedTest
+  @CsvSource({"5, 1", "5, 9", "7, 1", "7, 9", "11, 1", "11, 9", "20, 1", "20, 9"})
+  void pagesThatAreListedBesideLostOnesAreRead(int seats, int lostPages) {
+    TestMesh mesh = TestMesh.ready(seats, 1);
+    int away = mesh.founders().roster().liarsAtMost() + (seats == 5 ? 2 : 0);
+    int pledgers = seats - Quorums.wide(mesh.founders().roster()) - (seats == 5 ? 1 : 0);
+    write(mesh, 0, 1, 2);
+    mesh.run(FINAL_MILLIS);
+    List<TestNode> late = mesh.nodes().subList(seats - away, seats);
+    late.forEach(TestNode::kill);
+    mesh.filter((_, _, frame) -> MessageType.of(frame) != MessageType.CHECKPOINT);
+    write(mesh, 0, 3, 5);
+    pledgeAndLose(mesh, pledgers, 6, lostPages);
+    showNoPages(mesh);
+    late.forEach(TestNode::start);
+
+    change(mesh, rotating(mesh, 1), false, (_, _) -> {});
+    mesh.filter((_, _, _) -> true);
+    mesh.run(3 * FINAL_MILLIS);
+
+    assertThat(readAt(mesh, _ -> true, 0, 5, false)).containsOnly(entries(1, 5));
+  }
+
+  /** One seat has given a thief a receipt for a rival, and the true pages are shown to nobody. */
+  @Test
+  void aListedPageOfAThiefDisplacesNoneThatWasAcknowledged() {
+    TestMesh mesh = TestMesh.ready(5, 1);
+    write(mesh, 0, 1, 2);
+    mesh.run(FINAL_MILLIS);
+    var thief = new Thief(mesh, 0, 2);
+    mesh.filter((_, _, _) -> true);
+    mesh.connect((a, b) -> (a < 3) == (b < 3));
+    write(mesh, 0, 3, 90);
+    mesh.nodes().subList(0, 3).forEach(TestNode::kill);
+    mesh.heal();
+    mesh.node(1).data().wipe();
+    mesh.node(1).start();
+    thief.send(thief.forge(), seat -> seat >= 3);
+    mesh.run(2_000);
+
+    change(mesh, rotating(mesh, 2), false, (_, _) -> {});
+    mesh.run(3 * FINAL_MILLIS);
+
+    assertThat(readAt(mesh, _ -> true, 0, 3, false)).doesNotContain(thief.reading());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 7, 11, 20})
+  void aRetiredKeysLogDoesNotGrowByPagesThatComeLate(int seats) {
+    TestMesh mesh = TestMesh.ready(seats, 1);
+    int island = mesh.founders().roster().liarsAtMost() + 1;
+    write(mesh, 0, 1, 2);
+    mesh.run(FINAL_MILLIS);
+    mesh.cut(seat -> seat < island);
+    mesh.node(0).post("late", verdict(3));
+    mesh.run(5_000);
+    SignedRoster next = TestMesh.sign(rotating(mesh, 1));
+    mesh.node(seats - 1).core().enrol(next, _ -> {});
+    mesh.await(15_000, () -> mesh.node(seats - 1).core().rosterInForce().version() == 2);
+    assertThat(readAt(mesh, seat -> seat >= island, 0, 100, false)).containsOnly(entries(1, 2));
+
+    startNewKeys(mesh, next, TestNode::takeOverMachineOf);
+    mesh.heal();
+    mesh.run(4 * FINAL_MILLIS);
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 2));
+
+    change(mesh, next.roster().move("sensor-1", "here:7300"), false, (_, _) -> {});
+    mesh.run(2 * FINAL_MILLIS);
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 2));
+  }
+
+  @Test
+  void aForcedRosterKeepsWhatFollowsExpiredPages() {
+    var mesh = new TestMesh(5, 1, new Rules(0.21, MINUTE, MINUTE));
+    mesh.awaitAll(20_000, node -> node.core().unreadyReason() == null);
+    var retention = Map.of(LogRetention.SETTING, List.of("0.001"));
+    change(mesh, mesh.founders().roster().set(retention), false, (_, _) -> {});
+
+    forceAfter(mesh, () -> mesh.run(18 * MINUTE), 3, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 4, 0", "7, 1, 3", "7, 6, 0", "11, 6, 0", "11, 9, 0", "20, 6, 4"})
+  void andWhatFollowsArchivedOnes(int seats, int rotated, int retired) {
+    TestMesh mesh = TestMesh.ready(seats, 1);
+    change(mesh, mesh.founders().roster().move("sensor-1", "here:7300"), false, (_, _) -> {});
+    Runnable archive =
+        () -> {
+          mesh.run(FINAL_MILLIS);
+          for (TestNode node : mesh.nodes()) {
+            List.of(0, seats - 1).forEach(log -> node.data().archive(log, 4));
+            node.data().editSpool(List::clear);
+          }
+        };
+
+    forceAfter(mesh, archive, rotated, retired);
+  }
+
+  /** Seats are lost once the first pages of two logs have gone. One holder of log 0 is left. */
+  private static void forceAfter(TestMesh mesh, Runnable removal, int rotated, int retired) {
+    int seats = mesh.nodes().size();
+    int survivor = lastHolder(mesh, 0, 1);
+    write(mesh, 0, 2, 5);
+    write(mesh, seats - 1, 1, 5);
+    removal.run();
+    write(mesh, 0, 6, 8);
+    assertThat(synced(mesh.node(survivor), 0)).doesNotContain(verdict(1)).contains(verdict(8));
+    List<Integer> lost =
+        IntStream.range(0, seats)
+            .filter(seat -> seat != survivor)
+            .limit(rotated + retired)
+            .boxed()
+            .toList();
+    lost.forEach(seat -> mesh.node(seat).kill());
+    Roster next = mesh.node(survivor).core().roster().roster();
+    for (int i = 0; i < lost.size(); i++) {
+      String name = "sensor-" + lost.get(i);
+      next =
+          i < rotated ? next.rotate(name, FakeSigner.numbered(seats + i).key()) : next.retire(name);
+    }
+
+    change(mesh, next, true, (_, _) -> {});
+    mesh.run(2 * FINAL_MILLIS);
+
+    for (TestNode node : mesh.running()) {
+      assertThat(Reads.read(mesh, node.number(), 0, 6, 3, false)).isEqualTo(entries(6, 8));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 3", "7, 4", "7, 6", "11, 9", "20, 17"})
+  void aForcedRosterKeepsWhatSurvivorsShowOnlyAfterItsClosing(int seats, int lost) {
+    TestMesh mesh = TestMesh.ready(seats, 1);
+    write(mesh, 0, 1, 2);
+    mesh.run(FINAL_MILLIS);
+    write(mesh, 0, 3, 5);
+    assertThat(mesh.nodes().subList(lost, seats)).anyMatch(it -> synced(it, 0).size() == 5);
+    mesh.nodes().subList(0, lost).forEach(TestNode::kill);
+    showNoPages(mesh);
+
+    change(mesh, rotating(mesh, lost), true, (_, _) -> {});
+    mesh.filter((_, _, _) -> true);
+    mesh.run(3 * FINAL_MILLIS);
+
+    assertThat(readAt(mesh, _ -> true, 0, 5, false)).containsOnly(entries(1, 5));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 3", "7, 5", "11, 7", "20, 12"})
+  void toForceAgainTakesInWhatAHolderHasBroughtBack(int seats, int lost) {
+    TestMesh mesh = TestMesh.ready(seats, 1);
+    write(mesh, 0, 1, 2);
+    mesh.run(FINAL_MILLIS);
+    List<TestNode> survivors = mesh.nodes().subList(lost, seats);
+    survivors.forEach(TestNode::kill);
+    write(mesh, 0, 3, 4);
+    TestNode holder = mesh.node(lastHolder(mesh, 0, 5));
+    mesh.running().forEach(TestNode::kill);
+    survivors.forEach(TestNode::start);
+    change(mesh, rotating(mesh, lost), true, (_, _) -> {});
+
+    TestNode heir = mesh.node(seats + holder.number());
+    heir.kill();
+    Roster next =
+        heir.roster()
+            .roster()
+            .rotate("sensor-" + holder.number(), FakeSigner.numbered(seats + lost).key());
+    change(mesh, next, true, (node, _) -> node.data().restore(holder.data().backup()));
+    mesh.run(3 * FINAL_MILLIS);
+
+    assertThat(readAt(mesh, _ -> true, 0, 5, false)).containsOnly(entries(1, 5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 11, 20})
+  void aForkThatSplitsTheSurvivorsHoldsNoForcedRosterUp(int seats) {
+    TestMesh mesh = TestMesh.ready(seats, 1);
+    write(mesh, 0, 1, 2);
+    mesh.run(FINAL_MILLIS);
+    var one = new Thief(mesh, 0, 2);
+    var other = new Thief(mesh, 0, 2);
+    mesh.connect((a, b) -> a == 0 || b == 0 || a % 2 == b % 2);
+    one.send(one.forge(), seat -> seat % 2 == 0);
+    other.send(other.forge(), seat -> seat % 2 == 1);
+    mesh.run(1_000);
+    mesh.node(0).kill();
+    mesh.heal();
+    mesh.run(5_000);
+
+    change(mesh, mesh.founders().roster().retire("sensor-0"), true, (_, _) -> {});
+
+    assertThat(readAt(mesh, _ -> true, 0, 2, false)).containsOnly(entries(1, 2));
+  }
+
+  /** The thief leads the seats that have marked page 3 apart, so they agree on no plain row. */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 11, 20})
+  void aForkedLogIsClosedAfterItsLastAcknowledgedPage(int seats) {
+    TestMesh mesh = TestMesh.ready(seats, 1);
+    Roster founders = mesh.founders().roster();
+    int misled = Quorums.wide(founders) + founders.liarsAtMost();
+    write(mesh, 0, 1, 2);
+    mesh.run(FINAL_MILLIS);
+    var rival = new Thief(mesh, 0, 2);
+    mesh.filter((_, _, frame) -> MessageType.of(frame) != MessageType.CHECKPOINT);
+    mesh.connect((a, b) -> (a < misled) == (b < misled));
+    write(mesh, 0, 3, 3);
+    var one = new Thief(mesh, 0, 3);
+    var other = new Thief(mesh, 0, 3);
+    mesh.filter((from, _, frame) -> from != 0 && MessageType.of(frame) != MessageType.CHECKPOINT);
+    mesh.connect((a, b) -> a == 0 || b == 0 || ((a < misled) == (b < misled) && a % 2 == b % 2));
+    rival.send(rival.forge(), seat -> seat >= misled);
+    one.send(one.forge(), seat -> seat < misled && seat % 2 == 0);
+    other.send(other.forge(), seat -> seat < misled && seat % 2 == 1);
+    mesh.run(1_000);
+    mesh.node(0).kill();
+    mesh.connect((a, b) -> a % 2 == b % 2);
+    mesh.run(5_000);
+    mesh.heal();
+    mesh.run(5_000);
+
+    change(mesh, rotating(mesh, misled - 1), false, TestNode::takeOverMachineOf);
+    mesh.filter((_, _, _) -> true);
+    mesh.run(3 * FINAL_MILLIS);
+
+    assertThat(readAt(mesh, _ -> true, 0, 3, false)).containsOnly(entries(1, 3));
+  }
+
+  /** The author signs more pages, which only so many seats mark. All copies of those are lost. */
+  private static void pledgeAndLose(TestMesh mesh, int pledgers, int first, int pages) {
+    mesh.connect((a, b) -> (a <= pledgers) == (b <= pledgers));
+    for (int seq = first; seq < first + pages; seq++) {
+      mesh.node(0).post("key-" + seq, verdict(seq));
+      mesh.run(300);
+    }
+    mesh.run(500);
+    mesh.nodes().subList(0, pledgers + 1).forEach(TestNode::kill);
+    mesh.connect((_, _) -> true);
+    mesh.nodes().subList(1, pledgers + 1).forEach(Reads::wipe);
+  }
+
+  private static void showNoPages(TestMesh mesh) {
+    var types = EnumSet.of(MessageType.PROOF, MessageType.REFILL, MessageType.CHECKPOINT);
+    mesh.filter((_, _, frame) -> !types.contains(MessageType.of(frame)));
+  }
+
+  /** Has that entry acknowledged, and returns the last running seat that holds it. */
+  private static int lastHolder(TestMesh mesh, int log, int seq) {
+    write(mesh, log, seq, seq);
+    return mesh.running().reversed().stream()
+        .filter(it -> synced(it, log).contains(verdict(seq)))
+        .findFirst()
+        .orElseThrow()
+        .number();
+  }
+
+  private static Roster rotating(TestMesh mesh, int firstSeats) {
+    Roster roster = mesh.founders().roster();
+    int seats = roster.seatCount();
+    for (int seat = 0; seat < firstSeats; seat++) {
+      roster = roster.rotate("sensor-" + seat, FakeSigner.numbered(seats + seat).key());
+    }
+    return roster;
+  }
+
+  private static void change(
+      TestMesh mesh, Roster roster, boolean isForced, BiConsumer<TestNode, TestNode> inherit) {
+    SignedRoster next = isForced ? TestMesh.signForced(roster) : TestMesh.sign(roster);
+    TestNode at =
+        mesh.running().reversed().stream()
+            .filter(it -> roster.isSeated(it.number()))
+            .findFirst()
+            .orElseThrow();
+    at.core().enrol(next, _ -> {});
+    if (!isForced) {
+      mesh.await(MINUTE, () -> at.core().isRosterHandedOver());
+    }
+    startNewKeys(mesh, next, inherit);
+    mesh.awaitAll(MINUTE, it -> it.core().rosterInForce().version() == next.roster().version());
+  }
+
+  private static void startNewKeys(
+      TestMesh mesh, SignedRoster next, BiConsumer<TestNode, TestNode> inherit) {
+    var rows = next.roster().rows();
+    for (int key = mesh.nodes().size(); key < rows.size(); key++) {
+      TestNode former = mesh.node(rows.get(key).seat());
+      former.kill();
+      TestNode node = mesh.add(key, next, null);
+      inherit.accept(node, former);
+      node.start();
+    }
+  }
+}
