@@ -200,7 +200,10 @@ final class SimulatedSeats implements AutoCloseable, SeatConnection.Listener {
         pulse.problem("the node did not sign its page " + page.number());
       }
       core.store(store.stored());
-
+      if (store.sections() == null) {
+        // A real holder hears what it stores, also if a link has lost the page's heartbeat.
+        core.hear(cast.node, new GossipMessage.Relay(List.of(Item.of(page, null))).toFrame());
+      }
     } else if (!known.equals(page.head())) {
       pulse.problem("the node forked its log at page " + page.number());
     }
