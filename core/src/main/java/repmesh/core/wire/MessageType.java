@@ -72,7 +72,7 @@ public enum MessageType {
   POLICY_CHANGES(92, Urgency.PROMPT);
 
   /** Names the protocol in the TLS handshake. New messages and fields do not change it. */
-  public static final String PROTOCOL = "repmesh/22";
+  public static final String PROTOCOL = "repmesh/23";
 
   public static final int MAX_FRAME_BYTES = 8 << 20;
 

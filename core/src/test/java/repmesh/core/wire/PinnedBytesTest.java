@@ -73,7 +73,7 @@ class PinnedBytesTest {
       }
     }
     assertThat(pinned).containsExactly(MessageType.values());
-    assertThat(MessageType.PROTOCOL).isEqualTo("repmesh/22");
+    assertThat(MessageType.PROTOCOL).isEqualTo("repmesh/23");
   }
 
   static Object read(Sample sample) throws ReflectiveOperationException {
