@@ -790,7 +790,7 @@ public final class MeshCore {
         || (hasWholeEvidence()
             && (clock.nowMillis() - freshness.completeMillis()
                     > Timing.PROMISE_MILLIS / 2 + Ceilings.DELAY_MILLIS
-                || certification.blockWaitMillis() > Timing.SPREAD_MILLIS));
+                || certification.waitedMillis() > Timing.SPREAD_MILLIS));
   }
 
   private long horizonMillis() {

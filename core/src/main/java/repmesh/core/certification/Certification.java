@@ -275,10 +275,11 @@ public final class Certification {
     return Math.min(history.floorMillis(), horizonMillis());
   }
 
-  /** For how long the oldest block that this node has found has waited for its certificate. */
-  public long blockWaitMillis() {
+  /** For how long the oldest block or lift that this node has found has waited to be decided. */
+  public long waitedMillis() {
     FoundAttacks.Found oldest = attacks.oldestDue();
-    return oldest == null ? 0 : clock.nowMillis() - oldest.foundMillis();
+    return Math.max(
+        lifts.waitedMillis(), oldest == null ? 0 : clock.nowMillis() - oldest.foundMillis());
   }
 
   /** Of the certified claims. */

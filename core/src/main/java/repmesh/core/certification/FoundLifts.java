@@ -27,6 +27,9 @@ import repmesh.core.time.MeshClock;
 
 /**
  * The clear quorums that this node's evidence shows and no certificate does, and which may lift.
+ *
+ * <p>What a review finds holds only for the clears that it saw. So newer ones raise an alert, and
+ * hold the watermark until the next. A lift whose review is overdue marks its prefix.
  */
 public final class FoundLifts {
   /** A log that takes longer to come in reach is waited for in vain. */
@@ -53,13 +56,14 @@ public final class FoundLifts {
   /** In the order in which they are reviewed. */
   private final SaltedMap<Prefix, Lift> lifts;
 
-  /** Those that have lately gained clears, and when. They do not queue behind all that wait. */
-  private final SaltedMap<Prefix, Long> recent;
+  /** Those that have lately gained clears, likewise. They do not queue behind all that wait. */
+  private final SaltedMap<Prefix, Lift> recent;
 
   /** Those that are ready for a claim, in the order in which they came to be. */
   private final CompactMap<Prefix, Lift> proven;
 
   private long settledMillis = NEVER;
+  private long owedMillis = Long.MAX_VALUE;
   private int ticksSinceSettled;
 
   FoundLifts(
@@ -100,24 +104,39 @@ public final class FoundLifts {
   }
 
   private boolean awaitsSeats(Lift lift) {
-    return (clock.nowMillis() - lift.sinceMillis >= USUAL_MILLIS
-            || tallies.wasOutOfTouchSince(lift.sinceMillis))
-        && lift.newerAccusers < tallies.weights().findBar();
+    long usualMillis = clock.nowMillis() - USUAL_MILLIS;
+    return (lift.sinceMillis <= usualMillis || tallies.wasOutOfTouchSince(lift.sinceMillis))
+        && (lift.newerAccusers < tallies.weights().findBar() || lift.reviewedMillis < usualMillis);
   }
 
   /** The evidence has raised its alert. */
   void alerted(Prefix prefix, long quorumMillis) {
-    if (lifts.containsKey(prefix)) {
-      recent.putAndMoveToFirst(prefix, clock.nowMillis());
-      return;
+    Lift lift = lifts.get(prefix);
+    if (lift == null) {
+      begin(prefix, quorumMillis, tallies.talliedMillis());
+    } else {
+      lift.newsSinceMillis = lift.hasNews ? lift.newsSinceMillis : tallies.talliedMillis();
+      queueNews(prefix, lift);
     }
+  }
+
+  private void queueNews(Prefix prefix, Lift lift) {
+    lift.hasNews = true;
+    lift.alertedMillis = clock.nowMillis();
+    recent.put(prefix, lift);
+  }
+
+  /** {@code sinceMillis}: the quorum was not yet in this node's reach then. */
+  private void begin(Prefix prefix, long quorumMillis, long sinceMillis) {
     long certifiedMillis = certified.of(prefix).clearMillis();
     if (quorumMillis <= certifiedMillis || !mayCount(prefix, quorumMillis)) {
       drop(prefix, Math.max(quorumMillis, certifiedMillis));
     } else {
-      lifts.putAndMoveToFirst(
-          prefix, new Lift(quorumMillis, clock.nowMillis(), tallies.talliedMillis()));
-      recent.putAndMoveToFirst(prefix, clock.nowMillis());
+      var lift = new Lift(quorumMillis, clock.nowMillis(), sinceMillis);
+      lifts.put(prefix, lift);
+      proven.remove(prefix);
+      queueNews(prefix, lift);
+      review(prefix, lift);
     }
   }
 
@@ -126,13 +145,18 @@ public final class FoundLifts {
         && !tallies.isOfALaterRoster(prefix, Stance.CLEAR, quorumMillis, 0);
   }
 
-  /** A clear quorum of the prefix has been certified. A newer one starts again from its alert. */
+  /** A quorum of the prefix has been certified. */
   void certified(Prefix prefix) {
     Lift lift = lifts.get(prefix);
     long certifiedMillis = certified.of(prefix).clearMillis();
-    if (lift != null && certifiedMillis >= lift.leadingMillis()) {
+    if (lift == null) {
+      return;
+    }
+    if (!certified.of(prefix).isLifted()) {
+      queueNews(prefix, lift);
+    } else if (certifiedMillis >= lift.leadingMillis()) {
       drop(prefix, certifiedMillis);
-    } else if (lift != null && certified.of(prefix).isLifted() && proven.remove(prefix) != null) {
+    } else if (proven.remove(prefix) != null) {
       // Each further clear would keep it overdue, and so have more seats claim.
       lift.provenAtMillis = clock.nowMillis();
       proven.put(prefix, lift);
@@ -140,14 +164,21 @@ public final class FoundLifts {
   }
 
   void tick() {
-    int ofRecent = Math.min(recent.size(), tallies.reviewsPerTick() / 2);
-    for (int left = ofRecent; left > 0; left--) {
+    long nowMillis = clock.nowMillis();
+    int left = 2 * tallies.reviewsPerTick();
+    for (int most = Math.min(recent.size(), 3 * left / 4); most > 0 && lateMillis() >= 0; most--) {
       reviewRecent(recent.firstKey());
+      left--;
     }
-    int reviews = Math.min(lifts.size(), tallies.reviewsPerTick());
-    for (int left = reviews - ofRecent; left > 0; left--) {
+    for (left = Math.min(left / 2, lifts.size()); left > 0 && !lifts.isEmpty(); left--) {
       Prefix prefix = lifts.firstKey();
-      review(prefix, lifts.getAndMoveToLast(prefix));
+      Lift lift = lifts.getAndMoveToLast(prefix);
+      // One that has waited for long is waiting for a late mesh, which must not get more work.
+      long restMillis =
+          Math.clamp((nowMillis - lift.foundMillis) / 4, restMillis(), 3 * restMillis());
+      if (nowMillis - lift.reviewedMillis >= restMillis && !recent.containsKey(prefix)) {
+        review(prefix, lift);
+      }
     }
     if (++ticksSinceSettled * LOOKS_PER_TICK >= lifts.size()) {
       ticksSinceSettled = 0;
@@ -157,11 +188,37 @@ public final class FoundLifts {
   }
 
   private void reviewRecent(Prefix prefix) {
-    if (clock.nowMillis() - recent.getAndMoveToLast(prefix) >= USUAL_MILLIS) {
-      recent.remove(prefix);
-      tallies.alertAfter(prefix, Stance.CLEAR, tallies.quorumMillis(prefix, Stance.CLEAR));
+    Lift lift = recent.getAndMoveToLast(prefix);
+    long newestMillis = review(prefix, lift);
+    if (lifts.get(prefix) != lift) {
+      return;
     }
-    review(prefix, lifts.getAndMoveToLast(prefix));
+    if (lift.hasNews) {
+      lift.hasNews = false;
+      tallies.alertAfter(prefix, Stance.CLEAR, newestMillis);
+    }
+    if (lift.provenMillis >= newestMillis
+        || clock.nowMillis() - lift.alertedMillis >= USUAL_MILLIS) {
+      recent.remove(prefix);
+    }
+  }
+
+  private long restMillis() {
+    return Timing.choreMillis(tallies.weights().roster().seatCount());
+  }
+
+  /** For how long the next of the recent lifts has been due for a review. Negative if none is. */
+  private long lateMillis() {
+    if (recent.isEmpty()) {
+      return -1;
+    }
+    Lift next = Objects.requireNonNull(recent.get(recent.firstKey()));
+    return clock.nowMillis() - Math.max(next.reviewedMillis + restMillis(), next.foundMillis);
+  }
+
+  /** For how long some lift has waited for its review, or for a certificate that it is owed. */
+  long waitedMillis() {
+    return Math.max(lateMillis(), clock.nowMillis() - Math.min(clock.nowMillis(), owedMillis));
   }
 
   /** Comes after the saved history. */
@@ -233,7 +290,9 @@ public final class FoundLifts {
   /** Or a lift that only awaits its review would free the watermarks. */
   private boolean hasHadItsChance(Lift lift) {
     long sinceMillis = lift.reviewedMillis - USUAL_MILLIS;
-    return lift.foundMillis <= sinceMillis && !tallies.wasOutOfTouchSince(sinceMillis);
+    return !lift.isSetAside()
+        && lift.foundMillis <= sinceMillis
+        && !tallies.wasOutOfTouchSince(sinceMillis);
   }
 
   /** Since when some lift has been ready for a claim, or {@link Long#MAX_VALUE}. */
@@ -250,6 +309,7 @@ public final class FoundLifts {
   }
 
   private long findSettledMillis() {
+    owedMillis = Long.MAX_VALUE;
     if (lifts.isEmpty()) {
       return Long.MAX_VALUE;
     }
@@ -259,10 +319,13 @@ public final class FoundLifts {
     long untilMillis = Long.MAX_VALUE;
     for (Map.Entry<Prefix, Lift> each : lifts.entrySet()) {
       Lift lift = each.getValue();
-      if (lift.sinceMillis < untilMillis
-          && (lift.foundMillis > usualMillis || isOwed(lift, room))
+      boolean holds = lift.foundMillis > usualMillis || isOwed(lift, room);
+      long sinceMillis = holds ? lift.sinceMillis : lift.unreviewedSinceMillis();
+      long provenAtMillis = holds ? lift.provenAtMillis : Long.MAX_VALUE;
+      if ((sinceMillis < untilMillis || provenAtMillis < owedMillis)
           && !isLiftedOrMarked(each.getKey())) {
-        untilMillis = lift.sinceMillis;
+        untilMillis = Math.min(untilMillis, sinceMillis);
+        owedMillis = Math.min(owedMillis, provenAtMillis);
       }
     }
     return untilMillis;
@@ -289,18 +352,27 @@ public final class FoundLifts {
     return times.isLifted() || times.hasWaitingLift();
   }
 
-  private void review(Prefix prefix, Lift lift) {
-    long nowMillis = clock.nowMillis();
-    // One that has waited for long is waiting for a late mesh, which must not get more work.
-    long restMillis = Timing.choreMillis(tallies.weights().roster().seatCount());
-    if (nowMillis - lift.reviewedMillis
-        < Math.clamp((nowMillis - lift.foundMillis) / 4, restMillis, 3 * restMillis)) {
-      return;
-    }
-    lift.reviewedMillis = nowMillis;
+  /** Returns the time of the newest quorum of clears in the evidence. */
+  private long review(Prefix prefix, Lift lift) {
     attacks.reweigh(prefix);
-    long newestMillis =
-        Math.max(tallies.quorumMillis(prefix, Stance.CLEAR), copiedMillis(prefix, lift));
+    long talliedMillis = tallies.quorumMillis(prefix, Stance.CLEAR);
+    if (!keeps(prefix, lift, Math.max(talliedMillis, copiedMillis(prefix, lift)))) {
+      QuorumTimes times = certified.of(prefix);
+      long certifiedMillis = Math.max(times.attackMillis(), times.clearMillis());
+      // Newer clears have been in reach since their alert, and not only from now.
+      if (talliedMillis > Math.max(certifiedMillis, lift.quorumMillis)) {
+        begin(prefix, talliedMillis, lift.newsSinceMillis);
+      } else {
+        drop(prefix, certifiedMillis);
+      }
+    }
+    return talliedMillis;
+  }
+
+  /** Brings the lift up to date. False if its quorum is over. */
+  private boolean keeps(Prefix prefix, Lift lift, long newestMillis) {
+    long nowMillis = clock.nowMillis();
+    lift.reviewedMillis = nowMillis;
     QuorumTimes times = certified.of(prefix);
     long certifiedMillis = Math.max(times.attackMillis(), times.clearMillis());
     long toBeatMillis = Math.max(attackMillis(prefix), certifiedMillis);
@@ -316,18 +388,17 @@ public final class FoundLifts {
     if (newestMillis < lift.quorumMillis
         || certifiedMillis >= lift.leadingMillis()
         || (isOutdone && newestMillis > toBeatMillis)) {
-      drop(prefix, certifiedMillis);
-      return;
+      return false;
     }
     // An attack that has no certificate may yet lapse.
     if (isOutdone) {
       lift.setAside();
       proven.remove(prefix);
-      return;
+      return true;
     }
     // Only its certificate is missing. Going through every log again would delay that.
     if (lift.provenMillis >= newestMillis && lift.quorumMillis == newestMillis) {
-      return;
+      return true;
     }
     long bar = tallies.weights().findBar();
     Against against = against(prefix, lift, bar);
@@ -349,6 +420,7 @@ public final class FoundLifts {
         lift.copy == null && certified.of(prefix).blocks(nowMillis)
             ? evidenceOf(prefix, lift)
             : null;
+    return true;
   }
 
   /**
@@ -418,7 +490,7 @@ public final class FoundLifts {
   }
 
   private boolean isInReach(Reporter seat, Lift lift) {
-    return (lift.copy != null && lift.copy.inReach().get(seat.number()))
+    return (lift.copy != null && lift.copy.isInReach(seat.number()))
         || isInReach(seat, lift.quorumMillis, lift.seenMillis);
   }
 

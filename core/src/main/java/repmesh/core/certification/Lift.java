@@ -21,6 +21,14 @@ final class Lift {
 
   long reviewedMillis = NEVER;
 
+  /** Whether its alert is off, since there are clears or a certificate that no review has seen. */
+  boolean hasNews;
+
+  /** When its last alert came, and a time at which those clears were not yet in reach. */
+  long alertedMillis;
+
+  long newsSinceMillis;
+
   /** As of the last review. */
   long newerAccusers;
 
@@ -37,6 +45,11 @@ final class Lift {
     this.seenMillis = nowMillis;
     this.foundMillis = nowMillis;
     this.sinceMillis = sinceMillis;
+    this.newsSinceMillis = sinceMillis;
+  }
+
+  long unreviewedSinceMillis() {
+    return hasNews ? newsSinceMillis : Long.MAX_VALUE;
   }
 
   /** The proven quorum, or else the one under test. */
@@ -52,10 +65,13 @@ final class Lift {
   /** Until its next review it is neither claimed, owed nor marked. */
   void setAside() {
     forgetProof();
-    reviewedMillis = NEVER;
     newerAccusers = Long.MAX_VALUE;
     needsNoLiar = false;
     snapshot = null;
+  }
+
+  boolean isSetAside() {
+    return newerAccusers == Long.MAX_VALUE;
   }
 
   void test(long millis, long nowMillis) {

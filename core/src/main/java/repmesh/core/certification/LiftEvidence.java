@@ -8,11 +8,26 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.roster.Reporter;
 
 /**
- * The confidences for a lift and against it, which outlast the evidence and a restart.
- *
- * @param inReach the logs that have been in reach, so that their accusations are here
+ * The confidences for a lift and against it, which outlast the evidence and a restart. Every block
+ * may have one at once, so they stay encoded.
  */
-record LiftEvidence(Int2IntMap clearers, Int2IntMap accusers, BitSet inReach, long madeMillis) {
+final class LiftEvidence {
+  private final byte[] confidences;
+
+  /** The logs that have been in reach, so that their accusations are here. */
+  private final BitSet inReach;
+
+  private final long madeMillis;
+
+  LiftEvidence(Int2IntMap clearers, Int2IntMap accusers, BitSet inReach, long madeMillis) {
+    var out = new ByteWriter();
+    write(clearers, out);
+    write(accusers, out);
+    this.confidences = out.toBytes();
+    this.inReach = inReach;
+    this.madeMillis = madeMillis;
+  }
+
   static LiftEvidence read(ByteReader in, long madeMillis) {
     return new LiftEvidence(
         readConfidences(in),
@@ -21,9 +36,26 @@ record LiftEvidence(Int2IntMap clearers, Int2IntMap accusers, BitSet inReach, lo
         madeMillis);
   }
 
+  Int2IntMap clearers() {
+    return readConfidences(new ByteReader(confidences));
+  }
+
+  Int2IntMap accusers() {
+    var in = new ByteReader(confidences);
+    readConfidences(in);
+    return readConfidences(in);
+  }
+
+  boolean isInReach(int seat) {
+    return inReach.get(seat);
+  }
+
+  long madeMillis() {
+    return madeMillis;
+  }
+
   void write(ByteWriter out) {
-    write(clearers, out);
-    write(accusers, out);
+    out.raw(confidences);
     out.bytes(inReach.toByteArray());
   }
 

@@ -108,7 +108,9 @@ final class OwnFindings {
     Stream<Finding> many =
         Stream.concat(
                 Stream.concat(recalled.all(), attacks.toClaim()),
-                Stream.concat(inherited.toClaim(turnMillis), lifts.waitsToClaim()))
+                Stream.concat(
+                    lifts.toClaim().filter(isNew).skip(Claim.MAX_FINDINGS / 4),
+                    Stream.concat(inherited.toClaim(turnMillis), lifts.waitsToClaim())))
             .filter(isRipe)
             .limit(Claim.MAX_FINDINGS - 2 - few.size());
     return Stream.concat(many, few.stream()).toList();
