@@ -166,7 +166,27 @@ public record PolicyView(
 
   /** The entries that hold for all of the prefix. */
   public List<InForce> around(Prefix prefix) {
-    return entries.stream().filter(entry -> entry.prefix.contains(prefix)).toList();
+    var around = new ArrayList<InForce>();
+    for (int bits = 0; bits <= prefix.length(); bits++) {
+      Prefix wider = prefix.widenedTo(bits);
+      for (int i = firstFrom(wider); i < entries.size() && wider.equals(entries.get(i).prefix); ) {
+        around.add(entries.get(i++));
+      }
+    }
+    return around;
+  }
+
+  private int firstFrom(Prefix prefix) {
+    int low = 0;
+    for (int high = entries.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (entries.get(middle).prefix.compareTo(prefix) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   /** In sentences for an operator. */

@@ -2,13 +2,14 @@ package repmesh.node.api;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import repmesh.core.roster.RefusedException;
+import repmesh.node.http.Gate;
 import repmesh.node.http.Problem;
+import repmesh.node.http.Route;
 import repmesh.node.net.Unhurried;
 import repmesh.node.seam.Core;
 
@@ -16,14 +17,33 @@ import repmesh.node.seam.Core;
 final class CoreCalls {
   private static final int DISK_SECONDS = 5;
 
+  /** No more calls for read tokens are ever ahead of a post or of an operator's request. */
+  static final int READERS_AT_ONCE = 8;
+
   private final Core node;
   private final Executor coreThread;
   private final Executor apiThread;
+  private final Gate readers = new Gate(READERS_AT_ONCE);
+
+  /** While the API's thread is in the handler of a request with a read token, or with none. */
+  private boolean isForReader;
 
   CoreCalls(Core node, Executor coreThread, Executor apiThread) {
     this.node = node;
     this.coreThread = coreThread;
     this.apiThread = apiThread;
+  }
+
+  /** A call that follows the answer to another is not counted: its route has a gate of its own. */
+  Route withLineForReaders(Route route) {
+    return route.handledBy(request -> {
+      isForReader = !request.mayReport();
+      try {
+        return route.handler().handle(request);
+      } finally {
+        isForReader = false;
+      }
+    });
   }
 
   /** The result crosses threads, so it must be immutable or a copy. */
@@ -34,14 +54,18 @@ final class CoreCalls {
   /** For a call that the node answers later. */
   <T> CompletableFuture<T> await(BiConsumer<Core, Consumer<T>> call) {
     var result = new CompletableFuture<T>();
-    hand(() -> callNode(call, result));
+    if (isForReader) {
+      var _ = readers.pass(1, () -> handAndWait(call, result));
+    } else {
+      coreThread.execute(() -> callNode(call, result));
+    }
     return result;
   }
 
   /** The same, for calls that come too often to wake the node for each. */
   <T> CompletableFuture<T> awaitUnhurried(BiConsumer<Core, Consumer<T>> call) {
     var result = new CompletableFuture<T>();
-    hand((Unhurried) () -> callNode(call, result));
+    coreThread.execute((Unhurried) () -> callNode(call, result));
     return result;
   }
 
@@ -61,12 +85,18 @@ final class CoreCalls {
     return elsewhere.whenCompleteAsync((_, _) -> {}, apiThread);
   }
 
-  private void hand(Runnable task) {
-    try {
-      coreThread.execute(task);
-    } catch (RejectedExecutionException _) {
-      throw Problem.unavailable("The node is busy or stopping, and did not take this request.");
-    }
+  /** Until the core has had the call, which may be long before it answers. */
+  private <T> CompletableFuture<Boolean> handAndWait(
+      BiConsumer<Core, Consumer<T>> call, CompletableFuture<T> result) {
+    var made = new CompletableFuture<Boolean>();
+    coreThread.execute(() -> {
+      try {
+        callNode(call, result);
+      } finally {
+        apiThread.execute(() -> made.complete(true));
+      }
+    });
+    return made;
   }
 
   private <T> void callNode(BiConsumer<Core, Consumer<T>> call, CompletableFuture<T> result) {

@@ -13,6 +13,7 @@ import repmesh.node.enforce.Enforcement;
 import repmesh.node.enforce.Health;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Budget;
+import repmesh.node.http.ByToken;
 import repmesh.node.http.Gate;
 import repmesh.node.http.Listing;
 import repmesh.node.http.Problem;
@@ -22,12 +23,12 @@ import tools.jackson.core.JsonGenerator;
 
 /** What each enforcer holds, and what the status and the metrics say of them. */
 final class EnforcerRoutes {
-  private final Gate oneAtATime = new Gate(1);
+  private final ByToken<Gate> oneAtATime = ByToken.each(() -> new Gate(1));
   private final Enforcement enforcement;
   private final Executor apiThread;
-  private final Budget answers;
+  private final ByToken<Budget> answers;
 
-  EnforcerRoutes(Enforcement enforcement, Executor apiThread, Budget answers) {
+  EnforcerRoutes(Enforcement enforcement, Executor apiThread, ByToken<Budget> answers) {
     this.enforcement = enforcement;
     this.apiThread = apiThread;
     this.answers = answers;
@@ -35,7 +36,11 @@ final class EnforcerRoutes {
 
   Route route() {
     return Route.get(
-        "/v1/enforcers/{name}", request -> oneAtATime.pass(request, () -> list(request.subject())));
+        "/v1/enforcers/{name}",
+        request ->
+            oneAtATime
+                .of(request)
+                .pass(request, () -> list(request.subject(), answers.of(request))));
   }
 
   void writeStatus(JsonGenerator out) {
@@ -86,7 +91,7 @@ final class EnforcerRoutes {
     }
   }
 
-  private CompletableFuture<Answer> list(String name) {
+  private CompletableFuture<Answer> list(String name, Budget room) {
     if (enforcement.isListPartial(name)) {
       throw Problem.unavailable(
           "This node is new, and has not caught up. Keep the list that you have.");
@@ -96,14 +101,14 @@ final class EnforcerRoutes {
         .orElseThrow(() ->
             new Problem(404, "No enforcer " + Problem.quote(name) + " is on. See /v1/status."))
         .whenCompleteAsync((_, _) -> {}, apiThread)
-        .thenApply(this::lines);
+        .thenApply(prefixes -> lines(prefixes, room));
   }
 
-  private Answer lines(List<Prefix> prefixes) {
+  private static Answer lines(List<Prefix> prefixes, Budget room) {
     long bytes = (long) prefixes.size() * Listing.ITEM_BYTES;
-    answers.take(bytes);
+    room.take(bytes);
     return new Answer.Streamed(
-        "text/plain", Map.of(), new Lines(prefixes.iterator(), () -> answers.giveBack(bytes)));
+        "text/plain", Map.of(), new Lines(prefixes.iterator(), () -> room.giveBack(bytes)));
   }
 
   private record Lines(Iterator<Prefix> rest, Runnable release) implements Source {

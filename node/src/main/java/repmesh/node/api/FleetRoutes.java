@@ -12,6 +12,7 @@ import repmesh.node.enforce.Enforcement;
 import repmesh.node.enforce.Health;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Budget;
+import repmesh.node.http.ByToken;
 import repmesh.node.http.Gate;
 import repmesh.node.http.Json;
 import repmesh.node.http.Listing;
@@ -30,7 +31,7 @@ final class FleetRoutes {
   private final Surveyor surveyor;
   private final Enforcement enforcement;
   private final SensorTable sensors;
-  private final Budget answers;
+  private final ByToken<Budget> answers;
   private @Nullable HostHealth reported;
   private boolean isReporting;
 
@@ -40,7 +41,7 @@ final class FleetRoutes {
       Surveyor surveyor,
       Enforcement enforcement,
       SensorTable sensors,
-      Budget answers) {
+      ByToken<Budget> answers) {
     this.core = core;
     this.events = events;
     this.surveyor = surveyor;
@@ -50,7 +51,8 @@ final class FleetRoutes {
   }
 
   Route route() {
-    return Route.get("/v1/fleet", _ -> rows().thenApply(this::list));
+    return Route.get(
+        "/v1/fleet", request -> rows().thenApply(rows -> list(rows, answers.of(request))));
   }
 
   /** Tells the core what its heartbeats are to say, if that has changed. */
@@ -107,14 +109,10 @@ final class FleetRoutes {
     out.put("fleet_versions", versions.size());
   }
 
-  private Answer list(List<FleetRow> rows) {
+  private Answer list(List<FleetRow> rows, Budget room) {
     boolean stale = events.census().condition() != Condition.FRESH;
     return Listing.answer(
-        answers,
-        out -> out.writeBooleanProperty("stale", stale),
-        "nodes",
-        rows,
-        FleetRoutes::write);
+        room, out -> out.writeBooleanProperty("stale", stale), "nodes", rows, FleetRoutes::write);
   }
 
   static void write(FleetRow row, JsonGenerator out) {

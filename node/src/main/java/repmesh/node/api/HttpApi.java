@@ -41,6 +41,7 @@ public final class HttpApi implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("api-worker").factory());
   private final Metrics metrics = new Metrics();
   private final Budget answers = new Budget(Limits.DEFAULT.answerBytes());
+  private final ByToken<Budget> otherLists = withRoomForReporters();
   private final CoreCalls core;
   private final Surveyor surveyor;
   private final EventStreams streams;
@@ -88,11 +89,11 @@ public final class HttpApi implements AutoCloseable {
     core = new CoreCalls(backing.node(), backing.coreThread(), server);
     surveyor = new Surveyor(core, backing.events());
     streams = new EventStreams(backing.events(), server, answers);
-    enforcers = new EnforcerRoutes(backing.enforcement(), server, answers);
+    enforcers = new EnforcerRoutes(backing.enforcement(), server, otherLists);
     sensors = new SensorRoutes(backing.sensors(), core.ask(node -> node.status().self().key()));
     fleet =
         new FleetRoutes(
-            core, backing.events(), surveyor, backing.enforcement(), backing.sensors(), answers);
+            core, backing.events(), surveyor, backing.enforcement(), backing.sensors(), otherLists);
     List<Route> routes = routes(backing, settings.threshold());
     operations = routes.stream().map(route -> route.method() + " " + route.path()).toList();
     server.execute(surveyor::survey);
@@ -137,15 +138,15 @@ public final class HttpApi implements AutoCloseable {
     ByToken<Budget> partnerLists = withRoomForReporters();
     List<Route> routes = new ArrayList<>();
     routes.addAll(
-        new LogRoutes(core, answers, metrics::acknowledged, server::expectPageIn).routes());
+        new LogRoutes(core, otherLists, metrics::acknowledged, server::expectPageIn).routes());
     routes.addAll(
         new DecisionRoutes(core, walks, offload, events, streams, withRoomForReporters()).routes());
     routes.addAll(
-        new StatusRoutes(core, threshold, enforcers, sensors, surveyor, answers).routes());
-    routes.add(new WhyRoute(core, backing.history(), answers).route());
+        new StatusRoutes(core, threshold, enforcers, sensors, surveyor, otherLists).routes());
+    routes.add(new WhyRoute(core, backing.history(), otherLists).route());
     routes.addAll(new RosterRoutes(core).routes());
     routes.addAll(new PolicyRoutes(core, partnerLists).routes());
-    routes.addAll(new WatchRoutes(walks, offload, answers).routes());
+    routes.addAll(new WatchRoutes(walks, offload, otherLists).routes());
     routes.add(new RecoveryRoute(core).route());
     routes.add(enforcers.route());
     routes.add(fleet.route());
@@ -173,7 +174,7 @@ public final class HttpApi implements AutoCloseable {
         new MetricsRoute(core, events, surveyor, fleet, metrics)
             .route(backing.gauges(), out -> putGauges(threshold, out)));
     routes.addAll(new StaticRoutes().routes());
-    return routes;
+    return routes.stream().map(core::withLineForReaders).toList();
   }
 
   private ByToken<Budget> withRoomForReporters() {

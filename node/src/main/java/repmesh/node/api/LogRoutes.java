@@ -24,6 +24,7 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.status.Condition;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Budget;
+import repmesh.node.http.ByToken;
 import repmesh.node.http.Fields;
 import repmesh.node.http.Gate;
 import repmesh.node.http.Json;
@@ -45,17 +46,17 @@ final class LogRoutes {
   private static final List<String> SEARCH_PARAMETERS =
       List.of("prefix", "since", "until", "resume");
 
-  private final Gate entriesBeingRead = new Gate(8L * MAX_LIMIT);
+  private final ByToken<Gate> entriesBeingRead = ByToken.each(() -> new Gate(8L * MAX_LIMIT));
   private final LastRefusal lastRefusal = new LastRefusal();
   private final CoreCalls core;
   private final CompletableFuture<LogId> ownId;
-  private final Budget answers;
+  private final ByToken<Budget> answers;
   private final LongConsumer acknowledgedInNanos;
   private final LongConsumer nextPageInMillis;
 
   LogRoutes(
       CoreCalls core,
-      Budget answers,
+      ByToken<Budget> answers,
       LongConsumer acknowledgedInNanos,
       LongConsumer nextPageInMillis) {
     this.nextPageInMillis = nextPageInMillis;
@@ -173,13 +174,14 @@ final class LogRoutes {
       return search(request, named, Math.min(limit, MAX_FOUND));
     }
     return entriesBeingRead
+        .of(request)
         .pass(
             limit,
             () ->
                 core.ask(node -> named.apply(node.directory()))
                     .thenCompose(logs -> choose(logs, local))
                     .thenCompose(log -> fetch(log, fromSeq, limit, local)))
-        .thenApply(this::list);
+        .thenApply(reading -> list(reading, answers.of(request)));
   }
 
   private CompletableFuture<Answer> search(
@@ -200,10 +202,12 @@ final class LogRoutes {
         .thenApply(
             log -> new EntryQuery(log.number(), prefix, sinceMillis, untilMillis, fromPage, limit))
         .thenCompose(query ->
-            core.ask(Core::expiredBeforeMillis).thenCompose(millis -> searchSince(millis, query)));
+            core.ask(Core::expiredBeforeMillis)
+                .thenCompose(millis -> searchSince(millis, query, answers.of(request))));
   }
 
-  private CompletableFuture<Answer> searchSince(long expiredBeforeMillis, EntryQuery asked) {
+  private CompletableFuture<Answer> searchSince(
+      long expiredBeforeMillis, EntryQuery asked, Budget room) {
     if (asked.untilMillis() < expiredBeforeMillis) {
       return completedFuture(
           Expired.answer("The entries of that time", expiredBeforeMillis, _ -> {}));
@@ -218,12 +222,13 @@ final class LogRoutes {
             asked.limit());
     long leftOutMillis = asked.sinceMillis() < expiredBeforeMillis ? expiredBeforeMillis : 0;
     return core.<EntryQuery.Matches>await((node, done) -> node.search(query, done))
-        .thenApply(matches -> listFound(matches, leftOutMillis));
+        .thenApply(matches -> listFound(matches, leftOutMillis, room));
   }
 
-  private Answer listFound(EntryQuery.Matches matches, long expiredBeforeMillis) {
+  private static Answer listFound(
+      EntryQuery.Matches matches, long expiredBeforeMillis, Budget room) {
     return Listing.answer(
-        answers,
+        room,
         out -> {
           out.writeBooleanProperty("complete", matches.isComplete());
           Expired.writeTime(expiredBeforeMillis, out);
@@ -330,7 +335,7 @@ final class LogRoutes {
     return Problem.unavailable("The entries cannot be fetched now: " + reason + ".");
   }
 
-  private Answer list(Reading reading) {
+  private static Answer list(Reading reading, Budget room) {
     return switch (reading) {
       case Reading.Unavailable it ->
           unavailable(it.reason()).toAnswer(out -> writeWhatIsKnown(it, out));
@@ -347,7 +352,7 @@ final class LogRoutes {
         }
         var index = new AtomicInteger();
         yield Listing.answer(
-            answers,
+            room,
             _ -> {},
             "entries",
             entries,

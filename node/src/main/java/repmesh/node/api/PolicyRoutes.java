@@ -47,7 +47,7 @@ final class PolicyRoutes {
     return List.of(
         Route.get("/v1/policy", this::entries),
         Route.get("/v1/policy/interventions", this::interventions),
-        Route.get("/v1/outcomes", _ -> outcomes()),
+        Route.get("/v1/outcomes", this::outcomes),
         Route.get("/v1/policy/changes", this::changes),
         Route.post("/v1/policy/changes", this::change));
   }
@@ -131,7 +131,7 @@ final class PolicyRoutes {
                 PolicyRoutes::write));
   }
 
-  private CompletableFuture<Answer> outcomes() {
+  private CompletableFuture<Answer> outcomes(Request request) {
     return core.ask(
             node -> {
               DecisionRoutes.refuseWhileSyncing(node);
@@ -140,7 +140,7 @@ final class PolicyRoutes {
             })
         .thenApply(scored ->
             Listing.answer(
-                answers.readers(),
+                answers.of(request),
                 out -> {
                   out.writeBooleanProperty("stale", scored.stale);
                   out.writeStringProperty("searched_until", time(scored.reports.searchedMillis()));
@@ -184,7 +184,7 @@ final class PolicyRoutes {
             })
         .thenApply(held ->
             Listing.answer(
-                answers.readers(),
+                answers.of(request),
                 out -> out.writeStringProperty("mesh", held.mesh().toString()),
                 "changes",
                 held.changes().stream()

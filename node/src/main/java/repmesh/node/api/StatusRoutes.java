@@ -17,6 +17,7 @@ import repmesh.core.roster.Roster;
 import repmesh.core.status.Condition;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Budget;
+import repmesh.node.http.ByToken;
 import repmesh.node.http.Json;
 import repmesh.node.http.Listing;
 import repmesh.node.http.Route;
@@ -37,7 +38,7 @@ final class StatusRoutes {
   private final double threshold;
   private final EnforcerRoutes enforcers;
   private final SensorRoutes sensors;
-  private final Budget answers;
+  private final ByToken<Budget> answers;
 
   private record Glance(
       Status status,
@@ -76,7 +77,7 @@ final class StatusRoutes {
       EnforcerRoutes enforcers,
       SensorRoutes sensors,
       Surveyor surveyor,
-      Budget answers) {
+      ByToken<Budget> answers) {
     this.surveyor = surveyor;
     this.sensors = sensors;
     this.enforcers = enforcers;
@@ -92,9 +93,9 @@ final class StatusRoutes {
             _ -> core.ask(Glance::new).thenApply(at -> Answer.object(out -> write(at, out)))),
         Route.get(
             "/v1/reporters",
-            _ ->
+            request ->
                 core.ask(node -> new Rows(standings(node), node.condition() != Condition.FRESH))
-                    .thenApply(this::list)));
+                    .thenApply(rows -> list(rows, answers.of(request)))));
   }
 
   private void write(Glance at, JsonGenerator out) {
@@ -234,9 +235,9 @@ final class StatusRoutes {
         .toList();
   }
 
-  private Answer list(Rows all) {
+  private static Answer list(Rows all, Budget room) {
     return Listing.answer(
-        answers,
+        room,
         out -> out.writeBooleanProperty("stale", all.stale),
         "reporters",
         all.rows,

@@ -16,6 +16,7 @@ import repmesh.core.log.entry.Prefix;
 import repmesh.core.status.Condition;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Budget;
+import repmesh.node.http.ByToken;
 import repmesh.node.http.Fields;
 import repmesh.node.http.Gate;
 import repmesh.node.http.Json;
@@ -39,11 +40,11 @@ final class WatchRoutes {
           .thenComparing(row -> row.decision.prefix());
 
   /** A walk holds its rows before any budget is charged for them. */
-  private final Gate oneAtATime = new Gate(1);
+  private final ByToken<Gate> oneAtATime = ByToken.each(() -> new Gate(1));
 
   private final DecisionWalks walks;
   private final Offload offload;
-  private final Budget answers;
+  private final ByToken<Budget> answers;
 
   private record Row(Decision decision, int sitesWithShare) {
     void write(JsonGenerator out) {
@@ -99,7 +100,7 @@ final class WatchRoutes {
     }
   }
 
-  WatchRoutes(DecisionWalks walks, Offload offload, Budget answers) {
+  WatchRoutes(DecisionWalks walks, Offload offload, ByToken<Budget> answers) {
     this.walks = walks;
     this.offload = offload;
     this.answers = answers;
@@ -130,6 +131,7 @@ final class WatchRoutes {
               }
             });
     return oneAtATime
+        .of(request)
         .pass(
             request,
             () ->
@@ -141,7 +143,7 @@ final class WatchRoutes {
         .thenApply(first -> {
           int total = rows.size();
           return Listing.answer(
-              answers,
+              answers.of(request),
               out -> {
                 walk.write(out);
                 out.writeNumberProperty("total", total);
@@ -170,6 +172,7 @@ final class WatchRoutes {
                 request.timeMillis("lift_since", 0),
                 count);
     return oneAtATime
+        .of(request)
         .pass(request, () -> walks.walk(Set.of(sites > 0 ? State.WATCH : State.BLOCK), walk))
         .thenApply(_ ->
             Answer.object(out -> {

@@ -14,6 +14,7 @@ import repmesh.core.log.entry.Prefix;
 import repmesh.node.history.DecisionHistory;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Budget;
+import repmesh.node.http.ByToken;
 import repmesh.node.http.Fields;
 import repmesh.node.http.Gate;
 import repmesh.node.http.Json;
@@ -29,11 +30,11 @@ final class WhyRoute {
 
   private final CoreCalls core;
   private final DecisionHistory history;
-  private final Gate oneLookup = new Gate(1);
+  private final ByToken<Gate> oneLookup = ByToken.each(() -> new Gate(1));
   private final PastWatches searches = new PastWatches(this::ask);
-  private final Budget answers;
+  private final ByToken<Budget> answers;
 
-  WhyRoute(CoreCalls core, DecisionHistory history, Budget answers) {
+  WhyRoute(CoreCalls core, DecisionHistory history, ByToken<Budget> answers) {
     this.history = history;
     this.core = core;
     this.answers = answers;
@@ -50,10 +51,10 @@ final class WhyRoute {
     boolean exact = request.flag("exact");
     boolean proof = request.flag("proof");
     if (request.parameter("at") == null) {
-      return answer(new Question(asked, exact, proof));
+      return answer(new Question(asked, exact, proof), answers.of(request));
     }
     return lookUp(request, asked, request.timeMillis("at", 0))
-        .thenCompose(past -> answer(new Question(asked, exact, proof, past)));
+        .thenCompose(past -> answer(new Question(asked, exact, proof, past), answers.of(request)));
   }
 
   private CompletableFuture<PastState> lookUp(Request request, Prefix asked, long atMillis) {
@@ -75,36 +76,40 @@ final class WhyRoute {
                 new CompletableFuture<Boolean>()
                     .completeOnTimeout(true, Math.max(0, aheadMillis + 10), TimeUnit.MILLISECONDS)))
         .thenCompose(_ ->
-            oneLookup.pass(
-                request,
-                () ->
-                    core.resume(history.lookUp(asked, atMillis))
-                        .exceptionally(_ -> {
-                          throw Problem.unavailable(
-                              "This node cannot read its history now. Look at its disk, or ask another node.");
-                        })));
+            oneLookup
+                .of(request)
+                .pass(
+                    request,
+                    () ->
+                        core.resume(history.lookUp(asked, atMillis))
+                            .exceptionally(_ -> {
+                              throw Problem.unavailable(
+                                  "This node cannot read its history now. Look at its disk, or ask another node.");
+                            })));
   }
 
-  private CompletableFuture<Answer> answer(Question question) {
+  private CompletableFuture<Answer> answer(Question question, Budget room) {
     return searches
         .ask(question)
         .thenApply(json ->
-            question.withPages() && json.why().progress().done() ? proof(json) : plain(json));
+            question.withPages() && json.why().progress().done()
+                ? proof(json, room)
+                : plain(json, room));
   }
 
-  private Answer plain(ExplanationJson json) {
+  private static Answer plain(ExplanationJson json, Budget room) {
     Explanation why = json.why();
-    return Listing.answer(answers, json::writeHead, "verdicts", why.exhibits(), json::writeVerdict);
+    return Listing.answer(room, json::writeHead, "verdicts", why.exhibits(), json::writeVerdict);
   }
 
-  private Answer proof(ExplanationJson json) {
+  private Answer proof(ExplanationJson json, Budget room) {
     Explanation why = json.why();
     if (json.hasExpired()) {
       return Expired.answer("The verdicts for that proof", json.expiredBeforeMillis(), _ -> {});
     }
     Source document =
         Listing.streamed(
-            answers,
+            room,
             why.exhibits().stream().mapToLong(WhyRoute::bytes).sum(),
             out -> {
               json.writeHead(out);

@@ -55,6 +55,10 @@ public record Route(
     return new Route(method, path, handler, lengthy, open, isKnown);
   }
 
+  public Route handledBy(Handler other) {
+    return new Route(method, path, other, lengthy, open, knowsKey);
+  }
+
   /** What stands for the parameter in a path of this route, or null if the path is another's. */
   @Nullable String subjectOf(String requested) {
     int brace = path.indexOf('{');

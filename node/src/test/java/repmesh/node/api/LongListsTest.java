@@ -59,12 +59,15 @@ final class LongListsTest {
   }
 
   @Test
-  void readersWhoHoldAllTheirMemoryLeaveASensorItsLists(@TempDir Path folder) throws IOException {
-    Files.write(folder.resolve("allowlist-0"), SmallMesh.prefixes(0, 100_000));
+  void readersWhoHoldAllTheirMemoryLeaveSensorsAndOperatorsTheirLists(@TempDir Path folder)
+      throws IOException {
+    // Fourteen such lists leave no room for 300 entries.
+    Files.write(folder.resolve("allowlist-0"), SmallMesh.prefixes(0, 99_850));
     var readers = new ArrayList<RawClient>();
     try (var mesh = new SmallMesh(folder, 3)) {
       mesh.startAll();
       CheckedClient client = mesh.client(0);
+      mesh.say("clear", SmallMesh.prefixes(200_000, 300), 0);
       String asReader =
           RawClient.head("GET", "/v1/allowlist").replace(RawClient.TOKEN, "read-token");
       do {
@@ -73,6 +76,8 @@ final class LongListsTest {
       } while (readers.getLast().replyHead().status() == 200);
 
       assertThat(client.send(asReader.replace("read-token", "sensor-token")).status())
+          .isEqualTo(200);
+      assertThat(client.send(RawClient.head("GET", "/v1/logs/" + mesh.id(0))).status())
           .isEqualTo(200);
     } finally {
       for (RawClient reader : readers) {
