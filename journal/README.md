@@ -160,6 +160,7 @@ Folders:
 
 **Policy**
 
+- [A finding states its block's origin](block-origins.md)
 - [A signed policy for the fleet](signed-policy.md): *partly replaced by [policy-renewals](policy-renewals.md)*
 - [Pausing, lifting and promoting blocks](interventions.md)
 - [Replacing a policy key](policy-renewals.md)

@@ -281,6 +281,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [bird-forgets-longer-routes](bird-forgets-longer-routes.md)
 - [bird-ledger-calls-block-a-route](bird-ledger-calls-block-a-route.md)
 - [blind-roster-sign: a second signer saw nothing of what it signed](blind-roster-sign.md)
+- [block-with-no-certificate](block-with-no-certificate.md)
 - [bouncer-first-address](bouncer-first-address.md)
 - [bouncer-ignores-renewals](bouncer-ignores-renewals.md)
 - [bouncer-new-and-deleted](bouncer-new-and-deleted.md)
@@ -321,6 +322,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [disputed-outage-ends-policy](disputed-outage-ends-policy.md)
 - [disputed-outage-hides-watches](disputed-outage-hides-watches.md)
 - [download-from-high-port](download-from-high-port.md)
+- [drafted-pause-misses-a-watch](drafted-pause-misses-a-watch.md)
 - [A dropped draft set a node's rules](dropped-draft-sets-rules.md)
 - [Liars chose which outcomes count](echoed-errors-sink-honest-seat.md)
 - [emptied-while-running: receipts for pages in a deleted file](emptied-while-running.md)
@@ -367,6 +369,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [fresh-before-refill](fresh-before-refill.md)
 - [fresh-in-a-late-rig: the judge owed blocks by a stale node's weights](fresh-in-a-late-rig.md)
 - [fresh-mesh-cannot-read: a fresh mesh could not read what it had acknowledged](fresh-mesh-cannot-read.md)
+- [fresh-node-lacks-reblocked](fresh-node-lacks-reblocked.md)
 - [fresh-while-core-hangs: the API went by the core's last word](fresh-while-core-hangs.md)
 - [fresh-with-old-until](fresh-with-old-until.md)
 - [A restarted node was fresh with a removed entry](fresh-with-removed-entry.md)
@@ -392,6 +395,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [half-marked-page-bars-repaired: a retired liar kept nodes from saying `repaired`](half-marked-page-bars-repaired.md)
 - [half-proven-lift-stalls-mesh](half-proven-lift-stalls-mesh.md)
 - [heal-ends-read-early](heal-ends-read-early.md)
+- [heal-pauses-older-block](heal-pauses-older-block.md)
 - [heal-stops-writes](heal-stops-writes.md)
 - [heard-liar-holds-lift](heard-liar-holds-lift.md)
 - [heard-page-bars-merge: the upgrade refused an honest node's heads](heard-page-bars-merge.md)
@@ -431,6 +435,8 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [liar-says-it-slept](liar-says-it-slept.md)
 - [liar-splits-a-lift](liar-splits-a-lift.md)
 - [lift-missed-after-outage](lift-missed-after-outage.md)
+- [lifted-block-returns-in-pause](lifted-block-returns-in-pause.md)
+- [lifted-local-returns-at-restart](lifted-local-returns-at-restart.md)
 - [lifted-pieces-stay](lifted-pieces-stay.md)
 - [limit-becomes-ban](limit-becomes-ban.md)
 - [limits-evicted](limits-evicted.md)
@@ -500,6 +506,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [old-roster-votes-replayed](old-roster-votes-replayed.md)
 - [old-strays-crowd-out-burst](old-strays-crowd-out-burst.md)
 - [old-template-after-restart](old-template-after-restart.md)
+- [one-accusation-ends-a-block](one-accusation-ends-a-block.md)
 - [one-archive-excuses-repair: one archive passed for three copies](one-archive-excuses-repair.md)
 - [one-connection-counts-twice](one-connection-counts-twice.md)
 - [one-fast-clock-among-reset](one-fast-clock-among-reset.md)
@@ -522,6 +529,8 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [padding-erases-saved-history](padding-erases-saved-history.md)
 - [page-on-no-disk](page-on-no-disk.md)
 - [past-watch-rounds-away: `why --at` missed a watch at exactly 1%](past-watch-rounds-away.md)
+- [pause-after-absence](pause-after-absence.md)
+- [pause-frees-older-block](pause-frees-older-block.md)
 - [pause-posts-old-records](pause-posts-old-records.md)
 - [paused-sensor-sees-flood](paused-sensor-sees-flood.md)
 - [ping-flood-no-type](ping-flood-no-type.md)
@@ -540,6 +549,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [power-cut-then-rotation-skips](power-cut-then-rotation-skips.md)
 - [Three liars could hide an entry from a search](prefix-search.md)
 - [progress-in-every-claim](progress-in-every-claim.md)
+- [promoted-blocks-return-late](promoted-blocks-return-late.md)
 - [Behind a proxy, renewals let blocked packets pass](proxied-renewals-leak.md)
 - [put-back-author-hands-over: a restored author shortened its log for the new roster](put-back-author-hands-over.md)
 - [A machine that was put back to before the upgrade never wrote again](put-back-before-upgrade.md)
@@ -570,6 +580,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [A renewed outcome did not name its first signers](renew-hides-signers.md)
 - [A renewal ended entries that the clocks disputed](renewal-ends-disputed-entries.md)
 - [A renewal hid what a stolen key had signed](renewal-launders-theft.md)
+- [renewal-opens-a-pause](renewal-opens-a-pause.md)
 - [renewal-undoes-removal](renewal-undoes-removal.md)
 - [renewals-lost](renewals-lost.md)
 - [renewed-policy-has-a-gap](renewed-policy-has-a-gap.md)

@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 import repmesh.cli.client.RunningNode;
 import repmesh.cli.print.Result;
 import repmesh.cli.print.Show;
@@ -37,10 +38,9 @@ final class LiftCommand implements Callable<Integer> {
   @Option(
       names = "--since",
       paramLabel = "TIME",
-      converter = TimeConverter.class,
       description =
           "Every block whose newest quorum is of that time or later. A time, or an age such as 20m.")
-  private @Nullable Instant since;
+  private @Nullable String since;
 
   @Option(
       names = "--note",
@@ -63,9 +63,10 @@ final class LiftCommand implements Callable<Integer> {
           "No block is wider than an IPv4 /16 or an IPv6 /32. To free a network, allow it.");
     }
     signing.needSeveralFor("lift");
+    var _ = from(Instant.now());
     PolicyDrafting drafting = signing.begin(node, null);
-    Instant from = since == null ? null : since.truncatedTo(ChronoUnit.MILLIS);
     Instant now = Instant.ofEpochMilli(drafting.nowMillis());
+    Instant from = from(now);
     if (from != null && (from.isAfter(now) || from.isBefore(Instant.EPOCH))) {
       throw signing.misuse(
           "--since must be between 1970 and the mesh's time, which is %s.".formatted(now));
@@ -88,5 +89,14 @@ final class LiftCommand implements Callable<Integer> {
     String subject = from == null ? String.valueOf(prefix) : Interventions.SINCE + from;
     signing.finish(drafting, drafting.lift(subject, lastEndMillis, note), node, result);
     return 0;
+  }
+
+  /** An age counts back from the mesh's time, since this machine's clock may be wrong. */
+  private @Nullable Instant from(Instant now) {
+    try {
+      return since == null ? null : TimeConverter.parse(since, now).truncatedTo(ChronoUnit.MILLIS);
+    } catch (TypeConversionException e) {
+      throw signing.misuse("Invalid value for option '--since': " + e.getMessage());
+    }
   }
 }

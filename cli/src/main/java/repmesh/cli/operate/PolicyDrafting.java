@@ -14,6 +14,7 @@ import repmesh.cli.client.NodePolicy;
 import repmesh.core.credibility.LateOutcome;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.policy.HeldPolicy;
+import repmesh.core.policy.Interventions;
 import repmesh.core.policy.Policy;
 import repmesh.core.policy.PolicyChange;
 import repmesh.core.policy.PolicyKeys;
@@ -121,7 +122,10 @@ final class PolicyDrafting {
         timeMillis + duration.toMillis(),
         0,
         note,
-        "");
+        onCall
+            ? ""
+            : Interventions.detailOfPause(
+                policy.view().interventions().pausedSinceMillis(), timeMillis));
   }
 
   /** It replaces the one before. */

@@ -539,6 +539,11 @@ public final class Certification {
   private void onCertified(Finding finding, long turnMillis) {
     boolean isNew = certified.isNew(finding, turnMillis);
     certified.merge(finding, turnMillis);
+    if (!isNew
+        && finding instanceof Finding.Quorum repeat
+        && certified.redate(repeat, turnMillis)) {
+      listener.changed(repeat.prefix());
+    }
     if (isNew && finding instanceof Finding.Quorum quorum) {
       reached(quorum, Milestone.CERTIFIED);
       attacks.certified(quorum.prefix(), quorum.stance());

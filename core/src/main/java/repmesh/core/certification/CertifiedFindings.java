@@ -104,7 +104,7 @@ final class CertifiedFindings {
   /** Whether a certificate for the finding, in a claim of that turn, would change anything. */
   boolean isNew(Finding finding, long turnMillis) {
     return switch (finding) {
-      case Finding.Quorum quorum -> isNew(quorum);
+      case Finding.Quorum quorum -> isNew(quorum, turnMillis);
       case Finding.Debt(int account, int level) ->
           level > Objects.requireNonNullElse(restated, debts).statedAt(turnMillis, account);
       case Finding.WaitingLift(Prefix prefix, long millis) ->
@@ -166,6 +166,20 @@ final class CertifiedFindings {
     }
   }
 
+  /** Takes a quorum that is not new, and tells whether it is the earliest claim of its block. */
+  boolean redate(Finding.Quorum quorum, long turnMillis) {
+    QuorumTimes before = of(quorum.prefix());
+    if (quorum.stance() == Stance.CLEAR || !before.blocks(turnMillis)) {
+      return false;
+    }
+    QuorumTimes after = raised(quorum, turnMillis);
+    if (after.equals(before)) {
+      return false;
+    }
+    quorums.put(quorum.prefix(), after);
+    return true;
+  }
+
   void clear() {
     quorums.clear();
     runningTime.clear();
@@ -177,19 +191,28 @@ final class CertifiedFindings {
     progressTurnMillis = NEVER;
   }
 
-  private boolean isNew(Finding.Quorum quorum) {
+  private boolean isNew(Finding.Quorum quorum, long turnMillis) {
     QuorumTimes times = of(quorum.prefix());
     return quorum.stance() == Stance.CLEAR
         ? quorum.millis() > times.clearMillis()
-        : quorum.millis() > times.attackMillis()
-            || quorum.endMillis(rules) > times.longest().endMillis();
+        : isNewer(quorum)
+            || (times.blocks(turnMillis) && times.order(quorum.millis(), quorum.origin()) > 0);
+  }
+
+  /** Whether the attack would move the time or the end of its block. */
+  boolean isNewer(Finding.Quorum attack) {
+    QuorumTimes times = of(attack.prefix());
+    return attack.millis() > times.attackMillis()
+        || attack.endMillis(rules) > times.longest().endMillis();
   }
 
   private QuorumTimes raised(Finding.Quorum quorum, long turnMillis) {
     QuorumTimes before = of(quorum.prefix());
     return quorum.stance() == Stance.CLEAR
         ? before.withClear(quorum.millis())
-        : before.with(new QuorumTimes.Attack(quorum.millis(), quorum.endMillis(rules)), turnMillis);
+        : before.with(
+            new QuorumTimes.Attack(quorum.millis(), quorum.endMillis(rules), turnMillis),
+            quorum.origin());
   }
 
   private void forgetEnded() {

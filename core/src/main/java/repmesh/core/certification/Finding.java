@@ -18,8 +18,14 @@ public sealed interface Finding {
    *
    * @param spanMillis how long after that its block ends. It is 0 for a clear, and for an attack
    *     that was certified before findings stated it
+   * @param origin of an attack's block
    */
-  record Quorum(Stance stance, Prefix prefix, long millis, long spanMillis) implements Finding {
+  record Quorum(Stance stance, Prefix prefix, long millis, long spanMillis, Origin origin)
+      implements Finding {
+    public Quorum(Stance stance, Prefix prefix, long millis, long spanMillis) {
+      this(stance, prefix, millis, spanMillis, Origin.UNSTATED);
+    }
+
     /** Under the default rules. */
     public Quorum(Stance stance, Prefix prefix, long millis) {
       this(stance, prefix, millis, Rules.DEFAULT.spanMillis());
@@ -80,9 +86,12 @@ public sealed interface Finding {
     int kind = from.u8();
     ByteReader in = from.section();
     return switch (kind) {
-      case 0 ->
-          new Quorum(
-              Stance.ATTACK, Prefix.read(in), in.number(), in.remaining() > 0 ? in.number() : 0);
+      case 0 -> {
+        Prefix prefix = Prefix.read(in);
+        long millis = in.number();
+        long spanMillis = in.remaining() > 0 ? in.number() : 0;
+        yield new Quorum(Stance.ATTACK, prefix, millis, spanMillis, Origin.read(in, millis));
+      }
       case 1 -> new Quorum(Stance.CLEAR, Prefix.read(in), in.number());
       case 2 -> new Debt(in.integer(), in.integer());
       case 3 -> new Progress(in.number());
@@ -106,12 +115,13 @@ public sealed interface Finding {
   default void write(ByteWriter to) {
     var out = new ByteWriter();
     switch (this) {
-      case Quorum(Stance stance, Prefix prefix, long millis, long spanMillis) -> {
+      case Quorum(Stance stance, Prefix prefix, long millis, long spanMillis, Origin origin) -> {
         to.u8(stance.ordinal());
         prefix.write(out);
         out.number(millis);
         if (spanMillis > 0) {
           out.number(spanMillis);
+          origin.write(out, millis);
         }
       }
       case Debt(int account, int level) -> {

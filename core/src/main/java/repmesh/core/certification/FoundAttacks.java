@@ -11,6 +11,7 @@ import repmesh.core.evidence.Stance;
 import repmesh.core.host.Every;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.policy.Interventions;
 import repmesh.core.table.CompactMap;
 import repmesh.core.table.KeyWalk;
 import repmesh.core.table.Salt;
@@ -18,10 +19,11 @@ import repmesh.core.time.MeshClock;
 
 /**
  * The attack quorums that this node's evidence shows and no certificate does. A prefix is in one of
- * three states, and its alert in the evidence is on only in the first:
+ * three states. Its alert in the evidence is on only in the first, or while its quorum is lifted:
  *
  * <pre>
  * nothing new   --a quorum that makes a block-->             due
+ * any           --the first quorum after a lift-->           due
  * nothing new   --a newer quorum of a certified block-->     renewal
  * renewal       --clears, a fall, or it can wait no more-->  due
  * due           --an older quorum is certified-->            renewal
@@ -33,15 +35,16 @@ public final class FoundAttacks {
    * A quorum that awaits its certificate.
    *
    * @param sinceMillis it was not yet in this node's reach then
-   * @param weighing how often the weights had changed when it was last tallied
+   * @param weighing how often the weights or the lifts had changed when it was last tallied
    */
-  public record Found(long quorumMillis, long foundMillis, long sinceMillis, int weighing) {
+  public record Found(
+      long quorumMillis, Origin origin, long foundMillis, long sinceMillis, int weighing) {
     Found(long quorumMillis, long foundMillis, long sinceMillis) {
-      this(quorumMillis, foundMillis, sinceMillis, 0);
+      this(quorumMillis, Origin.UNSTATED, foundMillis, sinceMillis, 0);
     }
 
-    Found with(long millis, int newWeighing) {
-      return new Found(millis, foundMillis, sinceMillis, newWeighing);
+    Found with(long millis, Origin newOrigin, int newWeighing) {
+      return new Found(millis, newOrigin, foundMillis, sinceMillis, newWeighing);
     }
   }
 
@@ -53,6 +56,7 @@ public final class FoundAttacks {
 
   private final BlockSpan span;
   private final Tallies tallies;
+  private final BlockOrigins origins;
   private final CertifiedFindings certified;
   private final InheritedFindings inherited;
   private final RecalledVotes recalled;
@@ -85,6 +89,7 @@ public final class FoundAttacks {
       Consumer<Prefix> changed) {
     this.span = span;
     this.tallies = tallies;
+    origins = new BlockOrigins(span, tallies, certified, clock);
     this.certified = certified;
     this.inherited = inherited;
     this.recalled = recalled;
@@ -100,6 +105,42 @@ public final class FoundAttacks {
     Found found = inEvidence(prefix);
     found = found != null ? found : recalled.dueBlock(prefix);
     return found != null ? found : inherited.dueBlock(prefix);
+  }
+
+  /** Each prefix whose lifts have changed must then be {@link #reviewLifts reviewed}. */
+  public void follow(Interventions policy) {
+    if (!policy.hasTheLiftsOf(origins.policy())) {
+      weighing++;
+      dueWalk.ask();
+    }
+    origins.follow(policy);
+  }
+
+  /** The date of the last lift in force that has ended a block of the prefix, or NEVER. */
+  public long liftedUntilMillis(Prefix prefix) {
+    Interventions policy = origins.policy();
+    if (policy.entries().isEmpty()) {
+      return NEVER;
+    }
+    Found found = of(prefix);
+    long foundMillis =
+        found == null
+            ? NEVER
+            : found.origin.isStated()
+                ? policy.liftedUntilMillis(prefix, found.origin.liftedMillis())
+                : policy.dateOfLift(prefix, found.quorumMillis);
+    return Math.max(foundMillis, origins.liftedUntilMillis(prefix));
+  }
+
+  /** A lift that may bear on the prefix has come or gone. */
+  public void reviewLifts(Prefix prefix) {
+    Found renewal = renewals.get(prefix);
+    long liftedMillis = origins.liftedUntilMillis(prefix);
+    if (renewal != null && renewal.quorumMillis <= liftedMillis) {
+      tallies.alertAfter(prefix, Stance.ATTACK, liftedMillis);
+    } else if (inEvidence(prefix) != null || origins.hasUncertifiedLift(prefix)) {
+      file(prefix, tallies.quorumMillis(prefix, Stance.ATTACK));
+    }
   }
 
   /** When the block of such a quorum would end, by the reading of the time that keeps it longer. */
@@ -122,7 +163,9 @@ public final class FoundAttacks {
   /** Or liars could make a true block end when they like. */
   boolean hasRightSpan(Finding.Quorum quorum) {
     OptionalLong own = inherited.spanMillis(quorum.prefix(), quorum.millis());
+    QuorumTimes.Attack newest = certified.of(quorum.prefix()).newest();
     return quorum.stance() == Stance.CLEAR
+        || (quorum.millis() == newest.millis() && quorum.spanMillis() == newest.spanMillis())
         || (own.isPresent()
             ? quorum.spanMillis() == own.getAsLong()
             : span.allows(certified.of(quorum.prefix()), quorum));
@@ -166,8 +209,8 @@ public final class FoundAttacks {
       } else {
         file(prefix, found.quorumMillis);
       }
-    } else {
-      refresh(prefix);
+    } else if (found != null || origins.hasUncertifiedLift(prefix)) {
+      file(prefix, tallies.quorumMillis(prefix, Stance.ATTACK));
     }
   }
 
@@ -190,8 +233,13 @@ public final class FoundAttacks {
       dueWalk.ask();
     }
     // The queue holds no watermark back, and stands still while the mesh does.
-    if (queueReviews.isDue(clock.nowMillis()) && oldRenewals().findAny().isPresent()) {
-      queueWalk.ask();
+    if (queueReviews.isDue(clock.nowMillis())) {
+      if (oldRenewals().findAny().isPresent()) {
+        queueWalk.ask();
+      }
+      if (mayOriginsMove()) {
+        dueWalk.ask();
+      }
     }
     step();
   }
@@ -208,11 +256,11 @@ public final class FoundAttacks {
     int most = Claim.MAX_FINDINGS / 2;
     long share = Math.clamp(oldRenewals().limit(most).count(), pace().leastPerClaim(), most);
     renewals.keySet().stream().limit(share).toList().forEach(this::refresh);
-    if (dueWalk.hasMore()) {
+    if (dueWalk.hasMore() || mayOriginsMove()) {
       dueToClaim().toList().forEach(this::review);
     }
     return Stream.concat(dueToClaim(), renewals.keySet().stream().limit(share))
-        .map(prefix -> findingOf(prefix, waitingMillis(prefix)));
+        .map(this::findingOf);
   }
 
   private Stream<Prefix> dueToClaim() {
@@ -229,7 +277,7 @@ public final class FoundAttacks {
       return 1;
     } else if (hasLapsed(prefix, found)) {
       lookAgain(prefix);
-    } else if (isUnweighed(found)) {
+    } else if (isUnweighed(found) || origins.mayMove(prefix, found.origin)) {
       refresh(prefix);
     } else {
       noteLapseOf(prefix, found);
@@ -247,6 +295,10 @@ public final class FoundAttacks {
     }
     refresh(prefix);
     return TALLY_WORK;
+  }
+
+  private boolean mayOriginsMove() {
+    return origins.policy().isPaused() || !origins.policy().liftsOfAll().isEmpty();
   }
 
   private boolean isUnweighed(Found found) {
@@ -267,11 +319,15 @@ public final class FoundAttacks {
   Stream<Finding> dueSince(long sinceMillis, int most) {
     return due.lastKeys(Math.min(most, due.size())).stream()
         .filter(prefix -> Objects.requireNonNull(due.get(prefix)).foundMillis >= sinceMillis)
-        .map(prefix -> findingOf(prefix, waitingMillis(prefix)));
+        .map(this::findingOf);
   }
 
-  private Finding findingOf(Prefix prefix, long millis) {
-    return new Finding.Quorum(Stance.ATTACK, prefix, millis, endMillis(prefix, millis) - millis);
+  private Finding findingOf(Prefix prefix) {
+    Found found = Objects.requireNonNull(inEvidence(prefix));
+    long millis = found.quorumMillis;
+    QuorumTimes.Attack newest = certified.of(prefix).newest();
+    long endMillis = millis == newest.millis() ? newest.endMillis() : endMillis(prefix, millis);
+    return new Finding.Quorum(Stance.ATTACK, prefix, millis, endMillis - millis, found.origin);
   }
 
   /** A claim stays open so long after its maker found the quorum in time. */
@@ -285,7 +341,30 @@ public final class FoundAttacks {
     return found == null ? NEVER : found.quorumMillis;
   }
 
-  boolean bearsOut(Prefix prefix, long quorumMillis) {
+  /** An attack that is certified already is claimed again only to tell of a lift. */
+  boolean bearsOut(Finding.Quorum attack, long turnMillis) {
+    Prefix prefix = attack.prefix();
+    if (certified.isNewer(attack)
+        ? !bearsOut(prefix, attack.millis())
+        : attack.millis() != certified.of(prefix).attackMillis()) {
+      return false;
+    }
+    Found found = due.get(prefix);
+    long overdueMillis = clock.nowMillis() - Timing.PROMISE_MILLIS / 2;
+    boolean isOverdue =
+        found != null
+            && found.foundMillis < overdueMillis
+            && !tallies.wasOutOfTouchSince(overdueMillis);
+    return (found != null && origins.agrees(attack, turnMillis, found.origin, isOverdue))
+        || origins.agrees(attack, turnMillis, origins.of(prefix, attack.millis()), isOverdue);
+  }
+
+  /** Whether a finding that is not new dates its block otherwise than the certificates do. */
+  boolean misdates(Finding.Quorum quorum, long turnMillis) {
+    return origins.contradicts(quorum) && !certified.isNew(quorum, turnMillis);
+  }
+
+  private boolean bearsOut(Prefix prefix, long quorumMillis) {
     if (isTooLateToEndorse(quorumMillis)
         || isSpent(prefix, quorumMillis)
         || quorumMillis < inherited.millisOf(prefix, Stance.CLEAR)) {
@@ -321,7 +400,7 @@ public final class FoundAttacks {
   /** A quorum that is still there has been due all along, and keeps its place. */
   private void lookAgain(Prefix prefix) {
     long quorumMillis = tallies.quorumMillis(prefix, Stance.ATTACK);
-    due.computeIfPresent(prefix, (_, found) -> found.with(NEVER, weighing));
+    due.computeIfPresent(prefix, (_, found) -> found.with(NEVER, found.origin, weighing));
     alerted(prefix, quorumMillis);
   }
 
@@ -338,24 +417,39 @@ public final class FoundAttacks {
         || quorumMillis < inherited.millisOf(prefix, Stance.CLEAR)
         || !times.blocksWith(
             quorumMillis, lastPossibleEndMillis(prefix, quorumMillis), nowMillis)) {
-      drop(
-          prefix, Math.max(talliedMillis, Math.max(times.attackMillis(), times.clearMillis() - 1)));
-      return;
+      if (!origins.hasUncertifiedLift(prefix)) {
+        drop(
+            prefix,
+            Math.max(talliedMillis, Math.max(times.attackMillis(), times.clearMillis() - 1)));
+        return;
+      }
+      quorumMillis = times.attackMillis();
     }
-    Found found = due.getOrDefault(prefix, foundNow(quorumMillis)).with(quorumMillis, weighing);
+    Origin origin = origins.of(prefix, quorumMillis);
+    quorumMillis = origins.toClaimFirst(prefix, quorumMillis, origin);
+    Found found =
+        due.getOrDefault(prefix, foundNow(quorumMillis)).with(quorumMillis, origin, weighing);
 
+    long liftedMillis = origins.policy().liftedUntilMillis(prefix, origin.liftedMillis());
     boolean isRenewal =
-        outlastsAWait(prefix) && tallies.quorumMillis(prefix, Stance.CLEAR) <= times.attackMillis();
+        liftedMillis <= origins.liftedUntilMillis(prefix)
+            && (quorumMillis <= liftedMillis || times.attackMillis() > liftedMillis)
+            && outlastsAWait(prefix)
+            && tallies.quorumMillis(prefix, Stance.CLEAR) <= times.attackMillis();
     long stepMillis = times.attackMillis() + pace().leastGainMillis();
     if (isRenewal && mayWait(quorumMillis)) {
       due.remove(prefix);
-      renewals.put(prefix, renewals.getOrDefault(prefix, found).with(quorumMillis, weighing));
+      renewals.put(
+          prefix, renewals.getOrDefault(prefix, found).with(quorumMillis, origin, weighing));
     } else if (isRenewal && quorumMillis <= stepMillis) {
       drop(prefix, Math.max(talliedMillis, stepMillis));
     } else {
       renewals.remove(prefix);
       due.put(prefix, found);
       noteLapseOf(prefix, found);
+    }
+    if (Math.max(talliedMillis, quorumMillis) <= liftedMillis) {
+      tallies.alertAfter(prefix, Stance.ATTACK, liftedMillis);
     }
     changed.accept(prefix);
   }

@@ -132,9 +132,11 @@ final class OwnFindings {
             && !certified.outcomes().holds(confirmed)
             && !certified.isNew(finding, turnMillis))
         || (finding instanceof Finding.Quorum quorum
-            && (quorum.millis() == Timing.NEVER || !attacks.hasRightSpan(quorum)))
+            && (quorum.millis() == Timing.NEVER
+                || !attacks.hasRightSpan(quorum)
+                || attacks.misdates(quorum, turnMillis)))
         || (!inherited.isEmpty()
-            && finding instanceof Finding.Quorum(Stance stance, Prefix prefix, long millis, _)
+            && finding instanceof Finding.Quorum(Stance stance, Prefix prefix, long millis, _, _)
             && millis > inherited.millisOf(prefix, stance)
             && attacks.isTooLateToEndorse(millis));
   }
@@ -142,12 +144,13 @@ final class OwnFindings {
   boolean bearsOut(Finding finding, long turnMillis) {
     return switch (finding) {
       case Finding.Quorum quorum when recalled.has(quorum) -> true;
-      case Finding.Quorum(Stance stance, Prefix prefix, long millis, _) ->
-          millis <= inherited.millisOf(prefix, stance)
+      case Finding.Quorum quorum ->
+          (quorum.millis() <= inherited.millisOf(quorum.prefix(), quorum.stance())
+                  && !quorum.origin().isStated())
               || (!awaitsWeights(turnMillis)
-                  && (stance == Stance.ATTACK
-                      ? attacks.bearsOut(prefix, millis)
-                      : lifts.bearsOut(prefix, millis)));
+                  && (quorum.stance() == Stance.ATTACK
+                      ? attacks.bearsOut(quorum, turnMillis)
+                      : lifts.bearsOut(quorum.prefix(), quorum.millis())));
       case Finding.Debt(int account, int level) -> level <= credibility.estimates().get(account);
       case Finding.Progress(long millis) ->
           millis <= Math.max(progressMillis(), certified.progressMillis())

@@ -101,6 +101,10 @@ final class Tallies {
         prefix, fromMillis, untilMillis, weights, weights.findBar());
   }
 
+  long attackCompletedMillis(Prefix prefix, long fromMillis, long bar) {
+    return evidence.attackCompletedMillis(prefix, fromMillis, weights, bar);
+  }
+
   /** A later quorum would not do: under 21% nobody renews it, so its block would end early. */
   boolean bearsOutAttack(Prefix prefix, long quorumMillis, long nowMillis) {
     long bar = weights().bearOutBar();

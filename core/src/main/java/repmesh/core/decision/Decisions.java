@@ -10,25 +10,24 @@ import java.util.Deque;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.certification.Certification;
+import repmesh.core.certification.FoundAttacks;
+import repmesh.core.certification.QuorumTimes;
+import repmesh.core.decision.PausedBlocks.Kind;
 import repmesh.core.decision.SensorAccusations.Accusation;
-import repmesh.core.decision.UnenforcedBlocks.Reason;
 import repmesh.core.decision.state.Allowlist;
 import repmesh.core.decision.state.Block;
 import repmesh.core.decision.state.Decision;
 import repmesh.core.decision.state.State;
-import repmesh.core.evidence.Stance;
 import repmesh.core.evidence.Support;
 import repmesh.core.host.Disk;
 import repmesh.core.log.PackedEntries;
-import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
-import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.policy.Interventions;
 import repmesh.core.policy.PolicyView;
@@ -49,37 +48,24 @@ public final class Decisions {
   }
 
   private static final int MOST_ONLY_ALLOWED = 100_000;
-  private static final int CERTAIN = 95;
-  private static final int LIKELY = 80;
 
-  /** Above what a sensor gives to a ping or to something merely unusual. */
-  private static final int POSSIBLE = 20;
-
-  /** Short, since a suspicion is too weak to be a verdict. The sensor renews one that goes on. */
-  private static final long SUSPICION_MILLIS = 60_000;
-
-  private static final int MOST_TO_BLOCK = 1_000_000;
-  private static final int MOST_TO_LIMIT = 100_000;
-
-  private final int self;
   private final Rules rules;
   private final Certification certification;
   private final MeshClock clock;
   private final Listener listener;
   private final Salt salt;
   private final PooledBlocks pooled;
-  private final SensorAccusations certain;
-  private final SensorAccusations likely;
-  private final SensorAccusations possible;
-  private final SensorAccusations suspected;
+  private final OwnAccusations own;
   private final PackedPrefixSet watched;
   private final EarlyBlocks early;
-  private final UnenforcedBlocks unenforced;
+  private final PausedBlocks paused;
+  private Interventions policy = Interventions.NONE;
 
   /** What has yet to be reviewed under the policy's interventions, or under a new early rule. */
   private @Nullable PrefixSnapshot unreviewed;
 
   private boolean reviewsWatches;
+  private Predicate<Prefix> hasOtherLifts = _ -> false;
   private boolean hasAskedForOwnBlocks;
   private Listener beneathLocal = (_, _, _) -> {};
 
@@ -88,7 +74,6 @@ public final class Decisions {
 
   private final UnannouncedAllows unannounced;
   private final Deque<Prefix> overdue = new ArrayDeque<>();
-  private final SaltedSet<Prefix> toTallyForLift;
   private RepeatOffenders repeats;
   private List<Prefix> allowedHere = List.of();
   private List<Prefix> allowedByPolicy = List.of();
@@ -104,22 +89,19 @@ public final class Decisions {
       Disk keyDisk,
       Salt salt,
       Listener listener) {
-    this.self = self;
     this.rules = rules;
     this.certification = certification;
     this.clock = clock;
     this.listener = listener;
     this.salt = salt;
     pooled = new PooledBlocks(certification, clock, salt);
-    certain = new SensorAccusations(CERTAIN, MOST_TO_BLOCK, salt);
-    likely = new SensorAccusations(LIKELY, MOST_TO_BLOCK, salt);
-    possible = new SensorAccusations(POSSIBLE, MOST_TO_LIMIT, salt);
-    suspected = new SensorAccusations(0, MOST_TO_LIMIT, salt);
     watched = new PackedPrefixSet(salt);
     early = new EarlyBlocks(rules.lifeMillis(), certification, watched, salt);
-    unenforced = new UnenforcedBlocks(certification, early, clock, keyDisk, salt);
+    own =
+        new OwnAccusations(
+            self, rules.lifeMillis(), certification, clock, watched, salt, this::change);
+    paused = new PausedBlocks(certification, early, clock, keyDisk, salt);
     onlyAllowed = new SaltedSet<>(salt);
-    toTallyForLift = new SaltedSet<>(salt);
     unannounced = new UnannouncedAllows(salt);
     repeats = new RepeatOffenders(rules.holdMillis(), 0, salt);
   }
@@ -177,7 +159,9 @@ public final class Decisions {
    */
   public boolean isCertified(Prefix prefix) {
     for (Prefix whole = prefix; whole.isReportable(); whole = whole.wider()) {
-      if (certification.certified(whole).blocks(clock.nowMillis())
+      QuorumTimes times = certification.certified(whole);
+      if (times.blocks(clock.nowMillis())
+          && times.attackMillis() > certification.attacks().liftedUntilMillis(whole)
           && (whole.equals(prefix) || allowlist.isPiece(prefix))) {
         return true;
       }
@@ -198,27 +182,27 @@ public final class Decisions {
    * stale, even at a fresh node.
    */
   public boolean isInDoubt(Prefix prefix) {
-    PooledBlocks.Shown shown = unliftedQuorum(prefix);
-    Accusation own = shown == null ? accusationOf(prefix) : null;
+    PooledBlocks.Shown shown = pooled.get(prefix);
+    Accusation sensed = shown == null ? own.blocking(prefix) : null;
     return (shown != null
             && (pooled.isDoubted(prefix)
                 || certification.lifts().awaitsSeats(prefix)
                 || clock
                     .doubt()
                     .mayHaveEnded(shown.quorumMillis(), shown.endMillis(), clock.nowMillis())))
-        || (own != null
-            && own.stampMillis() != NEVER
+        || (sensed != null
+            && sensed.stampMillis() != NEVER
             && clock
                 .doubt()
                 .mayHaveEnded(
-                    own.stampMillis(),
-                    clock.doubt().latestMillis(own.stampMillis()) + rules.lifeMillis(),
+                    sensed.stampMillis(),
+                    clock.doubt().latestMillis(sensed.stampMillis()) + rules.lifeMillis(),
                     clock.nowMillis()))
         || (shown == null
-            && (own != null || weakStateOf(prefix) == State.LIMIT)
+            && (sensed != null || weakStateOf(prefix) == State.LIMIT)
             && !isOverridden(prefix)
             && certification.lifts().awaitsSeats(prefix))
-        || (shown == null && own == null && mayLackSupport() && !isOverridden(prefix))
+        || (shown == null && sensed == null && mayLackSupport() && !isOverridden(prefix))
         || doubtedPolicy.covers(prefix);
   }
 
@@ -233,14 +217,25 @@ public final class Decisions {
 
   /** The block of exactly this prefix that rests on a quorum, even if allowed or paused. */
   public @Nullable Block pooledBlock(Prefix prefix) {
-    PooledBlocks.Shown shown = unliftedQuorum(prefix);
+    PooledBlocks.Shown shown = pooled.get(prefix);
     return shown == null ? null : pooled.blockOf(shown);
   }
 
-  /** The time by which a lift judges the prefix's pooled block, or NEVER if there is none. */
+  /** The time by which a new lift would judge the prefix's pooled block, or NEVER. */
   public long quorumMillis(Prefix prefix) {
     PooledBlocks.Shown shown = pooled.get(prefix);
-    return shown == null ? NEVER : unenforced.quorumMillis(shown);
+    FoundAttacks.Found found = certification.attacks().of(prefix);
+    return shown == null
+        ? NEVER
+        : Math.max(shown.quorumMillis(), found == null ? NEVER : found.quorumMillis());
+  }
+
+  /** The lifts without which the prefix would have a pooled block. */
+  public List<PolicyView.InForce> liftsOf(Prefix prefix) {
+    PooledBlocks.Shown shown = pooled.getEvenIfLifted(prefix);
+    return shown == null || !shown.isLifted()
+        ? List.of()
+        : policy.liftsOf(prefix, certification.attacks().liftedUntilMillis(prefix));
   }
 
   /** How many sites accuse the prefix with the share that the early tier asks of each. */
@@ -291,27 +286,27 @@ public final class Decisions {
     }
     visitIfHolds(State.DENIED, denied.get(prefix), visitor);
     State state = stateOf(prefix);
-    Block own =
+    Block other =
         switch (state) {
           case LOCAL -> awaitsCertificate(prefix) ? null : localBlockOf(prefix);
           case EARLY -> early.get(prefix);
           case PAUSED -> pausedBlockOf(prefix);
-          case LIMIT -> limitOf(prefix);
+          case LIMIT -> own.limitOf(prefix);
           default -> null;
         };
-    visitIfHolds(state, own, visitor);
+    visitIfHolds(state, other, visitor);
   }
 
   /** Has every prefix that is now in one of these states, other than NONE, and perhaps more. */
   public PrefixSnapshot snapshot(Set<State> wanted) {
     var tables = new ArrayList<Collection<Prefix>>(List.of(pooled.snapshot(), denied.keySet()));
     if (!EnumSet.of(State.BLOCK, State.DENIED).containsAll(wanted)) {
-      tables.add(certain.snapshot());
+      tables.add(own.snapshotOfCertain());
       // Watches are many times more than the rest, which all lie among them.
       if (wanted.contains(State.WATCH) || wanted.contains(State.ALLOWED)) {
         tables.add(watched.copy());
       } else {
-        tables.addAll(List.of(likely.snapshot(), possible.snapshot(), suspected.snapshot()));
+        tables.addAll(own.snapshotOfTheRest());
         tables.add(early.snapshot());
       }
       tables.add(repeats.prefixesHeld().toList());
@@ -344,13 +339,18 @@ public final class Decisions {
   }
 
   /** Replaces what the policy says. Its interventions take effect over the next steps. */
-  public void follow(PolicyView policy) {
-    allowedByPolicy = policy.allowed();
-    doubtedPolicy = new Allowlist(policy.perhapsEnded());
-    override(policy.denied());
-    Interventions next = policy.interventions();
-    if (!next.equals(unenforced.policy())) {
-      unenforced.follow(next);
+  public void follow(PolicyView view) {
+    allowedByPolicy = view.allowed();
+    doubtedPolicy = new Allowlist(view.perhapsEnded());
+    override(view.denied());
+    Interventions before = policy;
+    Interventions next = view.interventions();
+    if (!next.equals(before)) {
+      policy = next;
+      // A review that begins again owes what the last one has left.
+      hasOtherLifts = unreviewed != null ? _ -> true : next.liftsOtherwiseThan(before);
+      certification.attacks().follow(next);
+      own.follow(next);
       reviewAll(early.follow(next));
     }
   }
@@ -365,12 +365,6 @@ public final class Decisions {
     if (early.isOn()) {
       entries.forEach(entry -> early.accused(entry.prefix()));
     }
-    if (!unenforced.isIdle()) {
-      entries.stream()
-          .map(Entry::prefix)
-          .filter(unenforced::needsTally)
-          .forEach(toTallyForLift::add);
-    }
   }
 
   /** Does a few milliseconds of the policy's and the early tier's work. True if there is more. */
@@ -383,6 +377,7 @@ public final class Decisions {
       if (!unreviewed.visit(1, this::reviewUnderPolicy)) {
         unreviewed = null;
         reviewsWatches = false;
+        hasOtherLifts = _ -> false;
       }
     }
     return early.step(prefix -> change(prefix, () -> reviewEarly(prefix, nowMillis)))
@@ -395,84 +390,51 @@ public final class Decisions {
   }
 
   private void reviewUnderPolicy(Prefix prefix) {
-    if (unenforced.needsTally(prefix)) {
-      certification.attacks().refresh(prefix);
-    }
     change(
         prefix,
         () -> {
+          if (hasOtherLifts.test(prefix)) {
+            own.applyLifts(prefix);
+            repeats.cleared(prefix, quorumMillis -> policy.lifts(prefix, quorumMillis));
+            certification.attacks().reviewLifts(prefix);
+            if (pooled.getEvenIfLifted(prefix) != null) {
+              reviewPooled(prefix, false);
+            }
+          }
           if (reviewsWatches || early.has(prefix)) {
             reviewEarly(prefix, clock.nowMillis());
           }
         });
   }
 
-  /** A lift ends the sensor's earlier accusations, as a quorum of clears does. */
-  private void applyInterventions(Prefix prefix) {
-    if (unenforced.isIdle()) {
-      return;
+  private void applyPause(Prefix prefix) {
+    if (policy.isPaused()) {
+      paused.review(prefix, policy, pooled.get(prefix), own.spanInPause(prefix, early));
+    } else {
+      paused.release(prefix);
     }
-    Interventions policy = unenforced.policy();
-    for (SensorAccusations table : List.of(certain, likely, possible, suspected)) {
-      Accusation own = table.get(prefix);
-      if (own != null && policy.lifts(prefix, meshMillis(own.uptimeMillis()))) {
-        table.removeIfBefore(prefix, Long.MAX_VALUE);
-      }
-    }
-    repeats.cleared(prefix, quorumMillis -> policy.lifts(prefix, quorumMillis));
-    unenforced.review(prefix, pooled.get(prefix), policy.isPaused() ? sensedSpan(prefix) : null);
-  }
-
-  /** An accusation that needs a watch blocks from the verdict that brought that about. */
-  private OlderBlocks.@Nullable Span sensedSpan(Prefix prefix) {
-    Accusation own = accusationOf(prefix);
-    if (own == null) {
-      return null;
-    }
-    long pausedMillis = unenforced.policy().pausedSinceMillis();
-    long sinceMillis = meshMillis(own.firstUptimeMillis());
-    if (own.hasNewWatch()
-        && !early.tally(prefix, pausedMillis - 1, clock.nowMillis()).makesAWatch()) {
-      sinceMillis = Math.max(sinceMillis, pausedMillis);
-    }
-    Accusation sure = certain.get(prefix);
-    long newestMillis = meshMillis(own.uptimeMillis());
-    return new OlderBlocks.Span(
-        sure == null ? sinceMillis : Math.min(sinceMillis, meshMillis(sure.firstUptimeMillis())),
-        newestMillis,
-        newestMillis + rules.lifeMillis());
-  }
-
-  private void markWatchInPause(Prefix prefix) {
-    if (unenforced.policy().isPaused()) {
-      likely.markNewWatch(prefix);
-    }
-  }
-
-  private PooledBlocks.@Nullable Shown unliftedQuorum(Prefix prefix) {
-    return unenforced.has(prefix, Reason.QUORUM_LIFTED) ? null : pooled.get(prefix);
   }
 
   private PooledBlocks.@Nullable Shown enforcedQuorum(Prefix prefix) {
-    return unenforced.has(prefix, Reason.QUORUM_PAUSED) ? null : unliftedQuorum(prefix);
+    return paused.has(prefix, Kind.QUORUM) ? null : pooled.get(prefix);
   }
 
   private @Nullable Block pausedBlockOf(Prefix prefix) {
     Block block = pooledBlock(prefix);
     return block != null
         ? block
-        : accusationOf(prefix) != null ? localBlockOf(prefix) : early.get(prefix);
+        : own.blocking(prefix) != null ? localBlockOf(prefix) : early.get(prefix);
   }
 
   /** Whether the entry can make a local decision. */
   public boolean isLocalEvidence(Entry entry) {
-    return possible.takes(entry);
+    return own.takes(entry);
   }
 
   /** A page of this node's own. Most entries may be too weak to be worth unpacking. */
   void recallPage(PackedEntries entries, long stampMillis) {
     for (int i = 0; i < entries.size(); i++) {
-      Entry entry = entries.confidence(i) >= POSSIBLE ? entries.get(i) : null;
+      Entry entry = entries.confidence(i) >= OwnAccusations.POSSIBLE ? entries.get(i) : null;
       if (entry != null && isLocalEvidence(entry)) {
         recalled(entry, stampMillis);
       }
@@ -481,75 +443,22 @@ public final class Decisions {
 
   /** Takes a verdict of this node's own sensor, logged or not. */
   public void sensed(Entry entry, long ageMillis) {
-    change(entry.prefix(), () -> accuse(entry, ageMillis, NEVER));
+    change(entry.prefix(), () -> own.accuse(entry, ageMillis, NEVER));
   }
 
   /** Takes one that is read back from its log. */
   void recalled(Entry entry, long stampMillis) {
-    change(entry.prefix(), () -> accuse(entry, ageMillis(stampMillis), stampMillis));
+    change(entry.prefix(), () -> own.recall(entry, stampMillis));
   }
 
   /** Those that were read back so far got their age from a guess of the time. */
   void dateRecalledAgain() {
-    for (SensorAccusations table : List.of(certain, likely, possible)) {
-      for (Accusation old : table.recalled()) {
-        change(
-            old.prefix(),
-            () -> {
-              table.removeIfBefore(old.prefix(), Long.MAX_VALUE);
-              add(table, old.prefix(), ageMillis(old.stampMillis()), old.stampMillis());
-            });
-      }
-    }
-  }
-
-  private void accuse(Entry entry, long ageMillis, long stampMillis) {
-    if (certain.takes(entry)) {
-      add(certain, entry.prefix(), ageMillis, stampMillis);
-    }
-    if (possible.takes(entry)) {
-      add(likely.takes(entry) ? likely : possible, entry.prefix(), ageMillis, stampMillis);
-    }
-  }
-
-  private void add(SensorAccusations table, Prefix prefix, long ageMillis, long stampMillis) {
-    boolean isCleared =
-        (ageMillis > 0 || stampMillis != NEVER)
-            && (stampMillis != NEVER ? stampMillis : clock.nowMillis() - ageMillis)
-                < certification.certified(prefix).clearMillis();
-    boolean isLifted =
-        unenforced
-            .policy()
-            .lifts(prefix, stampMillis != NEVER ? stampMillis : clock.nowMillis() - ageMillis);
-    if (ageMillis < rules.lifeMillis() && !isCleared && !isLifted) {
-      table.add(new Accusation(prefix, clock.uptimeMillis() - ageMillis, stampMillis));
-      if (stampMillis != NEVER) {
-        markWatchInPause(prefix);
-      }
-    }
-  }
-
-  /** What had to make room while nobody watched its prefix is still in the evidence. */
-  private void recallIfEvicted(Prefix prefix) {
-    long oldestMillis = uptimeAgo(rules.lifeMillis());
-    if (possible.hasEvictedAnyAfter(oldestMillis) || likely.hasEvictedAnyAfter(oldestMillis)) {
-      certification
-          .evidence()
-          .forEachVerdict(
-              prefix,
-              (reporter, stance, confidence, stampMillis) -> {
-                if (reporter == self && stance == Stance.ATTACK) {
-                  var entry = new Entry(Kind.ATTACK, prefix, Category.OTHER, confidence);
-                  accuse(entry, ageMillis(stampMillis), stampMillis);
-                }
-              });
-    }
+    own.dateRecalledAgain();
   }
 
   /** Takes what this node's own sensor has seen too little of for a verdict. Nobody else hears. */
   public void suspect(Prefix prefix) {
-    change(prefix, () -> suspected.add(new Accusation(prefix, clock.uptimeMillis(), NEVER)));
-    expire(suspected, SUSPICION_MILLIS);
+    own.suspect(prefix);
   }
 
   public void watched(Prefix prefix, boolean isWatched) {
@@ -558,8 +467,7 @@ public final class Decisions {
         () -> {
           if (isWatched) {
             watched.add(prefix);
-            recallIfEvicted(prefix);
-            markWatchInPause(prefix);
+            own.watched(prefix);
             early.accused(prefix);
           } else {
             watched.remove(prefix);
@@ -574,45 +482,41 @@ public final class Decisions {
    * @param isTallied whether every quorum in the evidence has been found
    */
   public void review(Prefix prefix, boolean isTallied) {
-    long nowMillis = clock.nowMillis();
     change(
         prefix,
         () -> {
-          boolean wasBlocked = isPooledBlock(prefix);
-          PooledBlocks.Shown before = pooled.get(prefix);
-          boolean wasEnforced = unenforced.isIdle() || enforcedQuorum(prefix) != null;
-          pooled.review(prefix, nowMillis, isTallied);
-          if (before != null && pooled.get(prefix) == null && wasEnforced) {
-            noteEnd(before, nowMillis);
-          }
+          reviewPooled(prefix, isTallied);
           long clearMillis = certification.certified(prefix).clearMillis();
           repeats.cleared(prefix, quorumMillis -> quorumMillis < clearMillis);
-          if (isPooledBlock(prefix) != wasBlocked) {
-            certification.credibility().tipped(prefix);
-          }
           if (early.has(prefix)) {
-            reviewEarly(prefix, nowMillis);
+            reviewEarly(prefix, clock.nowMillis());
           }
-          // After a pause this can come before the tick that ends the expired ones.
-          long clearedAgoMillis = ageMillis(clearMillis);
-          endAccusations(prefix, uptimeAgo(Math.min(clearedAgoMillis, rules.lifeMillis())));
+          own.cleared(prefix, clearMillis);
         });
+  }
+
+  private void reviewPooled(Prefix prefix, boolean isTallied) {
+    long nowMillis = clock.nowMillis();
+    boolean wasBlocked = isPooledBlock(prefix);
+    PooledBlocks.Shown before = enforcedQuorum(prefix);
+    pooled.review(prefix, policy, nowMillis, isTallied);
+    if (before != null && pooled.get(prefix) == null) {
+      noteEnd(before, nowMillis);
+      early.accused(prefix);
+    }
+    if (isPooledBlock(prefix) != wasBlocked) {
+      certification.credibility().tipped(prefix);
+    }
   }
 
   /** Ends what has run out, and what the node can now be sure is over. */
   public void tick(boolean isTallied) {
     unannounced.takeSome(this::announceFlip);
-    unenforced.tick();
+    paused.tick(policy);
     repeats.expire(clock.nowMillis(), this::change);
-    expire(certain, rules.lifeMillis());
-    expire(possible, rules.lifeMillis());
-    expire(likely, rules.lifeMillis());
-    expire(suspected, SUSPICION_MILLIS);
+    own.expire();
     if (overdue.isEmpty()) {
       overdue.addAll(pooled.dueForReview(clock.nowMillis()));
-      while (!toTallyForLift.isEmpty()) {
-        overdue.add(toTallyForLift.removeFirst());
-      }
     }
     reviewOverdue(isTallied);
     long nowMillis = clock.nowMillis();
@@ -635,11 +539,9 @@ public final class Decisions {
 
   /** What is allowed, or blocked by a quorum, takes no room under the cap. */
   private void reviewEarly(Prefix prefix, long nowMillis) {
-    boolean isBlocked = isPooledBlock(prefix);
-    if (isBlocked && !unenforced.isIdle()) {
-      applyInterventions(prefix);
-      isBlocked = enforcedQuorum(prefix) != null;
-    }
+    PooledBlocks.Shown shown = pooled.get(prefix);
+    boolean isBlocked =
+        shown != null && !shown.isLocal() && shown.beganMillis() < policy.pausedSinceMillis();
     early.review(
         prefix, watched.contains(prefix) && !isBlocked && !allowlist.covers(prefix), nowMillis);
   }
@@ -656,8 +558,8 @@ public final class Decisions {
   private boolean isOnlyWithinADeny(Prefix prefix) {
     for (Prefix whole = prefix; !denied.isEmpty() && whole.isReportable(); whole = whole.wider()) {
       if (denied.containsKey(whole)) {
-        State own = stateOf(prefix);
-        return own == State.NONE || own == State.WATCH || own == State.LIMIT || own == State.PAUSED;
+        return EnumSet.of(State.NONE, State.WATCH, State.LIMIT, State.PAUSED)
+            .contains(stateOf(prefix));
       }
     }
     return false;
@@ -674,7 +576,7 @@ public final class Decisions {
       unannounced.flip(
           Stream.of(
                   pooled.all().map(PooledBlocks.Shown::prefix),
-                  certain.snapshot().stream(),
+                  own.snapshotOfCertain().stream(),
                   watched.stream(),
                   onlyAllowed.stream(),
                   repeats.prefixesHeld())
@@ -700,35 +602,15 @@ public final class Decisions {
   private void announceFlip(Prefix prefix) {
     State before = allowlist.covers(prefix) ? stateUnlessAllowed(prefix) : State.ALLOWED;
     announce(prefix, before, lessLocal(prefix, before), true);
-  }
-
-  /** Whatever is allowed or denied, which must not bear on anyone's credibility. */
-  private boolean isPooledBlock(Prefix prefix) {
-    PooledBlocks.Shown shown = pooled.get(prefix);
-    return shown != null && !shown.isLocal();
-  }
-
-  private void expire(SensorAccusations accusations, long lifeMillis) {
-    long oldestMillis = uptimeAgo(lifeMillis);
-    for (Prefix next; (next = accusations.overdue(oldestMillis, watched::contains)) != null; ) {
-      Prefix prefix = next;
-      change(prefix, () -> accusations.removeIfBefore(prefix, Long.MAX_VALUE));
+    if (before == State.ALLOWED) {
+      early.accused(prefix);
     }
   }
 
-  private long ageMillis(long stampMillis) {
-    return Math.max(0, clock.nowMillis() - clock.doubt().latestMillis(stampMillis));
-  }
-
-  private long uptimeAgo(long ageMillis) {
-    return clock.suspensions().uptimeAgo(ageMillis, clock.uptimeMillis());
-  }
-
-  private void endAccusations(Prefix prefix, long beforeUptimeMillis) {
-    certain.removeIfBefore(prefix, beforeUptimeMillis);
-    likely.removeIfBefore(prefix, beforeUptimeMillis);
-    possible.removeIfBefore(prefix, beforeUptimeMillis);
-    suspected.removeIfBefore(prefix, beforeUptimeMillis);
+  /** Whatever the policy says, which must not bear on anyone's credibility. */
+  private boolean isPooledBlock(Prefix prefix) {
+    PooledBlocks.Shown shown = pooled.getEvenIfLifted(prefix);
+    return shown != null && !shown.isLocal();
   }
 
   public State stateOf(Prefix prefix) {
@@ -743,7 +625,7 @@ public final class Decisions {
     if (shown != null) {
       return shown.isLocal() ? State.LOCAL : State.BLOCK;
     }
-    if ((accusationOf(prefix) != null && !unenforced.has(prefix, Reason.SENSOR_PAUSED))
+    if ((own.blocking(prefix) != null && !paused.has(prefix, Kind.SENSOR))
         || repeatHold(prefix) != null) {
       return State.LOCAL;
     }
@@ -755,47 +637,21 @@ public final class Decisions {
   }
 
   private State weakStateOf(Prefix prefix) {
-    if (early.has(prefix) && !unenforced.has(prefix, Reason.EARLY_PAUSED)) {
+    if (early.has(prefix) && !paused.has(prefix, Kind.EARLY)) {
       return State.EARLY;
     }
-    if (unenforced.hasPaused(prefix)) {
+    if (paused.hasAny(prefix)) {
       return State.PAUSED;
     }
     if (!watched.contains(prefix)) {
       return State.NONE;
     }
-    return possible.get(prefix) != null || suspected.get(prefix) != null
-        ? State.LIMIT
-        : State.WATCH;
+    return own.suspects(prefix) ? State.LIMIT : State.WATCH;
   }
 
-  private @Nullable Accusation accusationOf(Prefix prefix) {
-    return (watched.contains(prefix) ? likely : certain).get(prefix);
-  }
-
-  private Block localBlockOf(Prefix prefix) {
+  private @Nullable Block localBlockOf(Prefix prefix) {
     Block block = repeatHold(prefix);
-    if (block != null) {
-      return block;
-    }
-    return spanOf(Objects.requireNonNull(accusationOf(prefix)), rules.lifeMillis());
-  }
-
-  private Block limitOf(Prefix prefix) {
-    return Stream.concat(
-            Stream.ofNullable(possible.get(prefix)).map(it -> spanOf(it, rules.lifeMillis())),
-            Stream.ofNullable(suspected.get(prefix)).map(it -> spanOf(it, SUSPICION_MILLIS)))
-        .max(Comparator.comparingLong(Block::untilMillis))
-        .orElseThrow();
-  }
-
-  private Block spanOf(Accusation accusation, long lifeMillis) {
-    long madeMillis = meshMillis(accusation.uptimeMillis());
-    return new Block(accusation.prefix(), madeMillis, madeMillis + lifeMillis);
-  }
-
-  private long meshMillis(long uptimeMillis) {
-    return clock.nowMillis() - clock.suspensions().ageMillis(uptimeMillis, clock.uptimeMillis());
+    return block != null ? block : own.blockOf(prefix);
   }
 
   private List<Block> blocksIn(State wanted) {
@@ -841,7 +697,7 @@ public final class Decisions {
     boolean wasListed = before == State.ALLOWED && isListed(prefix);
     boolean didAwait = before == State.LOCAL && awaitsCertificate(prefix);
     change.run();
-    applyInterventions(prefix);
+    applyPause(prefix);
     if (before == State.LOCAL
         && stateOf(prefix) == State.LOCAL
         && awaitsCertificate(prefix) != didAwait) {
@@ -873,7 +729,7 @@ public final class Decisions {
   private boolean isListed(Prefix prefix) {
     return watched.contains(prefix)
         || pooled.get(prefix) != null
-        || certain.get(prefix) != null
+        || own.isCertain(prefix)
         || denied.containsKey(prefix)
         || repeatHold(prefix) != null;
   }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.certification.Certification;
 import repmesh.core.decision.PooledBlocks.Shown;
 import repmesh.core.decision.state.Block;
+import repmesh.core.evidence.Weights;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.policy.Interventions;
@@ -19,8 +20,8 @@ import repmesh.core.table.Salt;
 
 /**
  * The watched prefixes that meet an {@link EarlyRule}. Those with new verdicts are tallied in
- * rounds, with a rest that grows with the work. All others take slow turns, since their verdicts
- * expire and weights change.
+ * rounds, with a rest that grows with the work. A block is tallied again when a verdict that it
+ * counts expires, and when the weights change. All other watches take slow turns.
  */
 final class EarlyBlocks {
   /** Work is counted in verdicts read. This is a few milliseconds. */
@@ -37,8 +38,12 @@ final class EarlyBlocks {
   private final PackedPrefixSet watched;
   private final SiteTally tally = new SiteTally();
   private final CompactMap<Prefix, Boolean> accused;
+
+  /** The end of each is when it must be tallied again. */
   private final ShownBlocks blocks;
-  private final Deque<Shown> ended = new ArrayDeque<>();
+
+  private final Deque<Prefix> ended = new ArrayDeque<>();
+  private @Nullable Weights weights;
   private EarlyRule configured = EarlyRule.OFF;
   private EarlyRule rule = EarlyRule.OFF;
   private Interventions policy = Interventions.NONE;
@@ -83,14 +88,18 @@ final class EarlyBlocks {
 
   @Nullable Block get(Prefix prefix) {
     Shown shown = blocks.get(prefix);
-    return shown == null ? null : new Block(prefix, shown.sinceMillis(), shown.endMillis());
+    return shown == null ? null : new Block(prefix, shown.sinceMillis(), untilMillis(shown));
   }
 
   OlderBlocks.@Nullable Span spanOf(Prefix prefix) {
     Shown it = blocks.get(prefix);
     return it == null
         ? null
-        : new OlderBlocks.Span(it.sinceMillis(), it.quorumMillis(), it.endMillis());
+        : new OlderBlocks.Span(it.sinceMillis(), it.quorumMillis(), untilMillis(it));
+  }
+
+  private long untilMillis(Shown block) {
+    return block.quorumMillis() + rule.holdMillis();
   }
 
   /** Whether the evidence shows that the prefix's block has held since a time, with no break. */
@@ -126,8 +135,11 @@ final class EarlyBlocks {
 
   /** The reviewer must {@link #review} each prefix that it is given, here and in a step. */
   void tick(long nowMillis, Consumer<Prefix> reviewer) {
-    if (ended.isEmpty()) {
-      ended.addAll(blocks.endingBy(nowMillis));
+    if (ended.isEmpty() && !certification.weights().equals(weights)) {
+      weights = certification.weights();
+      ended.addAll(blocks.snapshot());
+    } else if (ended.isEmpty()) {
+      blocks.endingBy(nowMillis).forEach(it -> ended.add(it.prefix()));
     }
     if (!slowRound.hasNext()) {
       slowRound = isOn() ? watched.copy().iterator() : Collections.emptyIterator();
@@ -149,7 +161,7 @@ final class EarlyBlocks {
     for (long until = work() + WORK_PER_STEP; work() < until; ) {
       long before = work();
       if (!ended.isEmpty()) {
-        reviewer.accept(ended.remove().prefix());
+        reviewer.accept(ended.remove());
       } else if (leftOfRound > 0) {
         leftOfRound--;
         Prefix prefix = accused.firstKey();
@@ -177,7 +189,17 @@ final class EarlyBlocks {
     } else {
       long sinceMillis =
           before != null ? before.sinceMillis() : Math.max(newestMillis, policy.promotedMillis());
-      blocks.put(new Shown(prefix, newestMillis, untilMillis, sinceMillis, true));
+      long lapsesMillis =
+          Math.max(found.oldestMillis() + lifeMillis, nowMillis + Timing.SPREAD_MILLIS);
+      blocks.put(
+          new Shown(
+              prefix,
+              newestMillis,
+              Math.min(untilMillis, lapsesMillis),
+              sinceMillis,
+              sinceMillis,
+              true,
+              false));
     }
   }
 
@@ -189,8 +211,7 @@ final class EarlyBlocks {
   SiteTally.Result tally(Prefix prefix, long upToMillis, long nowMillis) {
     long fromMillis =
         Math.max(nowMillis - lifeMillis + 1, certification.certified(prefix).clearMillis());
-    long firstMillis =
-        Math.max(fromMillis, policy.liftsByPrefix().getOrDefault(prefix, Timing.NEVER) + 1);
+    long firstMillis = Math.max(fromMillis, policy.dateOfLift(prefix) + 1);
     return tally.of(
         prefix,
         certification.evidence(),

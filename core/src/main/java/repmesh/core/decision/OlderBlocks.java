@@ -12,13 +12,13 @@ import repmesh.core.table.Salt;
 
 /**
  * The blocks of one kind that began before the pause, saved beside the key. A start could not tell
- * them from new ones, since the claims and verdicts with which they began expire.
+ * them from new ones, since the verdicts with which they began expire.
  */
 final class OlderBlocks {
   /**
    * A block as it was last seen.
    *
-   * @param newestMillis of its newest quorum or verdict
+   * @param newestMillis of its newest verdict
    */
   record Span(long sinceMillis, long newestMillis, long untilMillis) {}
 
@@ -49,6 +49,10 @@ final class OlderBlocks {
 
   void put(Prefix prefix, Span span) {
     rowsOf(prefix).put(prefix, new Row(span, false));
+  }
+
+  void remove(Prefix prefix) {
+    rowsOf(prefix).remove(prefix);
   }
 
   /** One from the disk may not have been found again yet, and one that ran out may be renewed. */

@@ -11,6 +11,7 @@ import repmesh.core.certification.QuorumTimes;
 import repmesh.core.decision.state.Block;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.policy.Interventions;
 import repmesh.core.sync.FreshnessStatus;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedSet;
@@ -23,17 +24,29 @@ import repmesh.core.time.MeshClock;
  * <pre>
  * none          --this node finds a quorum-->                         local
  * none, local   --a certificate-->                                    block
- * local         --its end, a certified clear, or other weights-->     none
- * block         --its end or a certified clear-->                     none
+ * local         --its end, a clear, a lift, or other weights-->       none
+ * block         --its end, a certified clear or a lift-->             none
  * block         --the same, while a newer quorum awaits its own-->    local
  * </pre>
  *
- * Only a node that has caught up ends a {@code block} early.
+ * Only a node that has caught up lets clears end a {@code block}. One that the policy has lifted is
+ * kept out of sight, since the lift must not bear on anyone's credibility.
  */
 final class PooledBlocks {
-  /** Unless it is local, its times are a certificate's. */
+  /**
+   * Unless it is local, its times are a certificate's.
+   *
+   * @param sinceMillis since when it has been listed
+   * @param beganMillis what a pause goes by
+   */
   record Shown(
-      Prefix prefix, long quorumMillis, long endMillis, long sinceMillis, boolean isLocal) {}
+      Prefix prefix,
+      long quorumMillis,
+      long endMillis,
+      long sinceMillis,
+      long beganMillis,
+      boolean isLocal,
+      boolean isLifted) {}
 
   private final Certification certification;
   private final MeshClock clock;
@@ -54,9 +67,15 @@ final class PooledBlocks {
   }
 
   @Nullable Shown get(Prefix prefix) {
+    Shown shown = blocks.get(prefix);
+    return shown == null || shown.isLifted ? null : shown;
+  }
+
+  @Nullable Shown getEvenIfLifted(Prefix prefix) {
     return blocks.get(prefix);
   }
 
+  /** With the lifted ones. */
   Stream<Shown> all() {
     return blocks.all();
   }
@@ -97,9 +116,19 @@ final class PooledBlocks {
   }
 
   /** {@code isTallied}: whether every quorum in the evidence has been found. */
-  void review(Prefix prefix, long nowMillis, boolean isTallied) {
-    Shown before = blocks.get(prefix);
-    Shown after = borneOut(prefix, before, nowMillis);
+  void review(Prefix prefix, Interventions policy, long nowMillis, boolean isTallied) {
+    QuorumTimes times = certification.certified(prefix);
+    long liftedMillis = certification.attacks().liftedUntilMillis(prefix);
+    Shown held = get(prefix);
+    // A block that has lost its certificate has only its quorum's time to go by.
+    boolean isOver =
+        held == null
+            || held.quorumMillis <= liftedMillis
+            || (!held.isLocal
+                && held.quorumMillis > times.attackMillis()
+                && policy.lifts(prefix, held.quorumMillis));
+    Shown before = isOver ? null : held;
+    Shown after = borneOut(prefix, times, liftedMillis, before, nowMillis);
     note(withheld, prefix, before == null && after != null && mustWait(after));
     after = withheld.contains(prefix) ? null : after;
     boolean isDoubted =
@@ -120,23 +149,45 @@ final class PooledBlocks {
         && (after == null || after.isLocal || after.quorumMillis < before.quorumMillis);
   }
 
-  private @Nullable Shown borneOut(Prefix prefix, @Nullable Shown before, long nowMillis) {
-    QuorumTimes times = certification.certified(prefix);
+  private @Nullable Shown borneOut(
+      Prefix prefix, QuorumTimes times, long liftedMillis, @Nullable Shown before, long nowMillis) {
     long endMillis = clock.doubt().latestEndMillis(times.attackMillis(), times.endMillis());
-    if (times.blocksWith(times.attackMillis(), endMillis, nowMillis)) {
-      long sinceMillis =
-          before != null ? before.sinceMillis : Math.min(nowMillis, times.sinceMillis());
-      return new Shown(prefix, times.attackMillis(), endMillis, sinceMillis, false);
+    Shown certified =
+        times.blocksWith(times.attackMillis(), endMillis, nowMillis)
+            ? new Shown(
+                prefix,
+                times.attackMillis(),
+                endMillis,
+                before != null ? before.sinceMillis : Math.min(nowMillis, times.sinceMillis()),
+                Math.max(times.beganMillis(), liftedMillis + 1),
+                false,
+                times.attackMillis() <= liftedMillis)
+            : null;
+    if (certified != null && !certified.isLifted) {
+      return certified;
     }
-    certification.attacks().reweigh(prefix);
-    FoundAttacks.Found own = certification.attacks().of(prefix);
+    Shown found = found(prefix, times, before, nowMillis);
+    return certified == null || (found != null && !found.isLifted) ? found : certified;
+  }
+
+  private @Nullable Shown found(
+      Prefix prefix, QuorumTimes times, @Nullable Shown before, long nowMillis) {
+    FoundAttacks attacks = certification.attacks();
+    attacks.reweigh(prefix);
+    FoundAttacks.Found own = attacks.of(prefix);
     if (own == null) {
       return null;
     }
-    long ownEndMillis = certification.attacks().latestEndMillis(prefix, own.quorumMillis());
-    long sinceMillis = before != null ? before.sinceMillis : own.foundMillis();
-    return times.blocksWith(own.quorumMillis(), ownEndMillis, nowMillis)
-        ? new Shown(prefix, own.quorumMillis(), ownEndMillis, sinceMillis, true)
+    long endMillis = attacks.latestEndMillis(prefix, own.quorumMillis());
+    return times.blocksWith(own.quorumMillis(), endMillis, nowMillis)
+        ? new Shown(
+            prefix,
+            own.quorumMillis(),
+            endMillis,
+            before != null ? before.sinceMillis : own.foundMillis(),
+            own.origin().beganMillis(),
+            true,
+            own.quorumMillis() <= attacks.liftedUntilMillis(prefix))
         : null;
   }
 

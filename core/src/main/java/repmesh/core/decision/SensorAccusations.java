@@ -23,20 +23,31 @@ final class SensorAccusations {
    *
    * @param stampMillis from which that was worked out, if it was read back from the log. Or NEVER
    * @param firstUptimeMillis since when the prefix has been accused without a break
-   * @param hasNewWatch the node first saw it and its watch together during a pause
+   * @param liftedUptimeMillis a lift has ended the accusation of that time, and so all before it
+   * @param watchedUptimeMillis when the node first saw it and its watch together
    */
   record Accusation(
       Prefix prefix,
       long uptimeMillis,
       long stampMillis,
       long firstUptimeMillis,
-      boolean hasNewWatch) {
+      long liftedUptimeMillis,
+      long watchedUptimeMillis) {
     Accusation(Prefix prefix, long uptimeMillis, long stampMillis) {
-      this(prefix, uptimeMillis, stampMillis, uptimeMillis, false);
+      this(prefix, uptimeMillis, stampMillis, uptimeMillis, Long.MIN_VALUE, Long.MIN_VALUE);
     }
 
-    Accusation from(long first, boolean isWatchNew) {
-      return new Accusation(prefix, uptimeMillis, stampMillis, first, isWatchNew);
+    Accusation lifted() {
+      return from(firstUptimeMillis, uptimeMillis, watchedUptimeMillis);
+    }
+
+    private Accusation from(long first, long lifted, long watched) {
+      return new Accusation(prefix, uptimeMillis, stampMillis, first, lifted, watched);
+    }
+
+    /** The first that no lift has ended, as far as that is known. */
+    private long firstAfter(long lifted) {
+      return uptimeMillis <= lifted ? Long.MAX_VALUE : Math.max(firstUptimeMillis, lifted + 1);
     }
   }
 
@@ -68,22 +79,24 @@ final class SensorAccusations {
     return entry.kind() == Kind.ATTACK && entry.confidence() >= leastConfidence;
   }
 
+  /**
+   * In any order. A lifted one is kept out of sight, so that it also ends those read back later.
+   */
   void add(Accusation accusation) {
-    Accusation held = byPrefix.get(accusation.prefix);
-    long first =
-        Math.min(accusation.uptimeMillis, held == null ? Long.MAX_VALUE : held.firstUptimeMillis);
-    boolean hasNewWatch = held != null && held.hasNewWatch;
-    if (held == null || held.uptimeMillis < accusation.uptimeMillis) {
-      removeIfBefore(accusation.prefix, accusation.uptimeMillis);
-      byAge.add(accusation);
-      held = accusation;
+    Accusation held = byPrefix.getOrDefault(accusation.prefix, accusation);
+    Accusation newest = held.uptimeMillis < accusation.uptimeMillis ? accusation : held;
+    long lifted = Math.max(held.liftedUptimeMillis, accusation.liftedUptimeMillis);
+    long first = Math.min(held.firstAfter(lifted), accusation.firstAfter(lifted));
+    removeIfBefore(accusation.prefix, accusation.uptimeMillis);
+    Accusation next = newest.from(first, lifted, held.watchedUptimeMillis);
+    if (byPrefix.put(next.prefix, next) == null) {
+      byAge.add(next);
     }
-    byPrefix.put(
-        held.prefix, held.firstUptimeMillis == first ? held : held.from(first, hasNewWatch));
   }
 
-  void markNewWatch(Prefix prefix) {
-    byPrefix.computeIfPresent(prefix, (_, held) -> held.from(held.firstUptimeMillis, true));
+  void watched(Prefix prefix, long uptimeMillis) {
+    byPrefix.computeIfPresent(
+        prefix, (_, it) -> it.from(it.firstUptimeMillis, it.liftedUptimeMillis, uptimeMillis));
   }
 
   void removeIfBefore(Prefix prefix, long uptimeMillis) {
@@ -96,7 +109,8 @@ final class SensorAccusations {
   }
 
   @Nullable Accusation get(Prefix prefix) {
-    return byPrefix.get(prefix);
+    Accusation held = byPrefix.get(prefix);
+    return held == null || held.uptimeMillis <= held.liftedUptimeMillis ? null : held;
   }
 
   List<Accusation> recalled() {

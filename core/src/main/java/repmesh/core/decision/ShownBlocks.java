@@ -41,7 +41,9 @@ final class ShownBlocks {
     long quorumMillis;
     long endMillis;
     long sinceMillis;
+    long beganMillis;
     boolean isLocal;
+    boolean isLifted;
 
     /** It is never after its end, and catches up when it is reached. */
     long filedTick = Long.MAX_VALUE;
@@ -51,7 +53,8 @@ final class ShownBlocks {
     }
 
     Shown shown() {
-      return new Shown(prefix, quorumMillis, endMillis, sinceMillis, isLocal);
+      return new Shown(
+          prefix, quorumMillis, endMillis, sinceMillis, beganMillis, isLocal, isLifted);
     }
   }
 
@@ -76,7 +79,9 @@ final class ShownBlocks {
     row.quorumMillis = shown.quorumMillis();
     row.endMillis = shown.endMillis();
     row.sinceMillis = shown.sinceMillis();
+    row.beganMillis = shown.beganMillis();
     row.isLocal = shown.isLocal();
+    row.isLifted = shown.isLifted();
     if (tickOf(row.endMillis) < row.filedTick) {
       file(row);
     }

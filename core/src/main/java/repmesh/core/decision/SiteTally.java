@@ -1,5 +1,6 @@
 package repmesh.core.decision;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -11,11 +12,18 @@ import repmesh.core.log.entry.Prefix;
 
 /** Adds up a prefix's accusations site by site. Each seat counts once. */
 final class SiteTally {
-  /** So many sites have their share, and this is the newest of their verdicts. */
-  record Result(int sites, long newestMillis, boolean makesAWatch) {}
+  /**
+   * So many sites have their share.
+   *
+   * @param newestMillis of their verdicts
+   * @param oldestMillis of those that count. The sites keep their shares for as long as it lives
+   */
+  record Result(int sites, long newestMillis, long oldestMillis, boolean makesAWatch) {}
 
   private @Nullable Weights counted;
   private byte[] highest = {};
+  private long[] highestMillis = {};
+  private final IntArrayList accusers = new IntArrayList();
   private int[] seats = {};
   private long[] sums = {};
   private long[] newestMillis = {};
@@ -30,6 +38,7 @@ final class SiteTally {
       Prefix prefix, EvidenceStore evidence, Weights weights, double share, LongPredicate counts) {
     countSeats(weights);
     Arrays.fill(highest, (byte) 0);
+    accusers.clear();
     Arrays.fill(sums, 0);
     Arrays.fill(newestMillis, 0);
     evidence.forEachVerdict(
@@ -39,6 +48,13 @@ final class SiteTally {
           if (stance == Stance.ATTACK && weights.of(reporter) > 0 && counts.test(stampMillis)) {
             int site = weights.siteOf(reporter);
             int rise = Math.max(0, confidence - highest[reporter]);
+            if (rise > 0 && highest[reporter] == 0) {
+              accusers.add(reporter);
+            }
+            if (rise > 0
+                || (confidence == highest[reporter] && stampMillis > highestMillis[reporter])) {
+              highestMillis[reporter] = stampMillis;
+            }
             highest[reporter] += (byte) rise;
             sums[site] += (long) rise * weights.of(reporter);
             newestMillis[site] = Math.max(newestMillis[site], stampMillis);
@@ -57,7 +73,15 @@ final class SiteTally {
         newest = Math.max(newest, newestMillis[site]);
       }
     }
-    return new Result(sites, newest, accusing >= Weights.WATCH_SITES && sum >= weights.watchBar());
+    long oldest = newest;
+    for (int i = 0; i < accusers.size(); i++) {
+      int site = weights.siteOf(accusers.getInt(i));
+      if (sums[site] >= barPerSeat * Math.max(1, seats[site])) {
+        oldest = Math.min(oldest, highestMillis[accusers.getInt(i)]);
+      }
+    }
+    return new Result(
+        sites, newest, oldest, accusing >= Weights.WATCH_SITES && sum >= weights.watchBar());
   }
 
   /** Seats and not their weights, or a site of discredited liars would still be a whole site. */
@@ -65,6 +89,7 @@ final class SiteTally {
     if (!weights.equals(counted)) {
       counted = weights;
       highest = new byte[weights.roster().rows().size()];
+      highestMillis = new long[highest.length];
       seats = new int[weights.siteCount()];
       sums = new long[seats.length];
       newestMillis = new long[seats.length];

@@ -309,6 +309,13 @@ public final class EvidenceStore {
         : tally.quorumBetween(record, fromMillis, untilMillis, weights, bar).millis();
   }
 
+  /** The stamp at which the accusations from that time on first were a quorum, or NEVER. */
+  public long attackCompletedMillis(Prefix prefix, long fromMillis, Weights weights, long bar) {
+    finish();
+    int record = filer.recordOf(prefix, Stance.ATTACK);
+    return record == NONE ? NEVER : tally.completedMillis(record, fromMillis, weights, bar);
+  }
+
   public Support support(Prefix prefix, long nowMillis) {
     finish();
     Weights weights = alerts.weights();

@@ -78,7 +78,7 @@ final class Tally {
       return withinOneLife(tooFew, weights, bar);
     }
     verdicts.sortNewestFirst();
-    return slideBack(0, weights, bar);
+    return slide(0, 1, weights, bar);
   }
 
   /** Whether there is such a quorum. It mostly takes no sorting. */
@@ -105,7 +105,15 @@ final class Tally {
     while (first < verdicts.size() && verdicts.stampMillis(first) > untilMillis) {
       first++;
     }
-    return slideBack(first, weights, bar);
+    return slide(first, 1, weights, bar);
+  }
+
+  /** The stamp at which the verdicts from {@code fromMillis} on first were a quorum, or NEVER. */
+  long completedMillis(int record, long fromMillis, Weights weights, long bar) {
+    open(record, weights);
+    reader.readRest(fromMillis);
+    verdicts.sortNewestFirst();
+    return slide(verdicts.size() - 1, -1, weights, bar).millis();
   }
 
   /** Stops reading once it has {@code enough}, from as many sites as a watch needs. */
@@ -231,10 +239,11 @@ final class Tally {
   }
 
   /**
-   * Slides a window of one life from the newest verdict back. Each reporter has a queue of those of
-   * its verdicts in the window that are more confident than any older one, so the front counts.
+   * Slides a window of one life over the verdicts, which are newest first, until it has a quorum.
+   * Each reporter has a queue of those of its verdicts in the window that are more confident than
+   * any that entered later, so the front counts.
    */
-  private Quorum slideBack(int first, Weights weights, long bar) {
+  private Quorum slide(int first, int step, Weights weights, long bar) {
     if (older.length < verdicts.size()) {
       older = new int[2 * verdicts.size()];
       newer = new int[older.length];
@@ -242,9 +251,10 @@ final class Tally {
     Arrays.fill(front, NOBODY);
     long total = 0;
     long peak = 0;
-    for (int i = first, leaving = first; i < verdicts.size(); i++) {
-      while (verdicts.stampMillis(leaving) >= verdicts.stampMillis(i) + lifeMillis) {
-        total -= leave(leaving++, weights);
+    for (int i = first, leaving = first; 0 <= i && i < verdicts.size(); i += step) {
+      while (step * (verdicts.stampMillis(leaving) - verdicts.stampMillis(i)) >= lifeMillis) {
+        total -= leave(leaving, weights);
+        leaving += step;
       }
       total += enter(i, weights);
       if (total >= bar) {

@@ -66,7 +66,7 @@ public final class HeldPolicy {
                 || mayEndAHiddenRenewal(it.change()))
         // A renewal that is repeated after a break begins with what the first had left.
         .sorted(Comparator.comparingLong(it -> it.change().timeMillis()))
-        .map(it -> renewal(it, author, rosterVersion))
+        .map(it -> renewal(it, trusted, author, rosterVersion))
         .sorted(Comparator.comparing(it -> it.kind().equals(PolicyChange.OUTCOME)))
         .toList();
   }
@@ -82,7 +82,10 @@ public final class HeldPolicy {
         .filter(it -> !kept.holds(it.change()) && set.isNewestCopy(it.change()))
         .filter(it -> !it.change().onCall() || next.find(it.change().author()).isPresent())
         .filter(it -> next.takesOutcomes() || !it.change().kind().equals(PolicyChange.OUTCOME))
-        .filter(it -> isMissedIn(kept, it.change()) || mayBeUndoneIn(kept, it.change(), next))
+        .filter(it ->
+            isMissedIn(kept, it.change())
+                || beganThePauseIn(kept, it.change())
+                || mayBeUndoneIn(kept, it.change(), next))
         .toList();
   }
 
@@ -171,6 +174,19 @@ public final class HeldPolicy {
             .noneMatch(repeats.or(voided::isCopyOf));
   }
 
+  /** Whether a pause that stays continues it, and would begin later without it. */
+  private boolean beganThePauseIn(PolicySet kept, PolicyChange voided) {
+    return voided.kind().equals(PolicyChange.PAUSE)
+        && !isInForce(voided)
+        && startOfPauseIn(set) <= voided.placeMillis()
+        && voided.placeMillis() < startOfPauseIn(kept)
+        && startOfPauseIn(kept) != Long.MAX_VALUE;
+  }
+
+  private long startOfPauseIn(PolicySet some) {
+    return PolicyView.of(some, keys, nowMillis).interventions().pausedSinceMillis();
+  }
+
   /**
    * An absent node may hold anything that it replaced, or a renewal of that, and the floor keeps
    * out only the older.
@@ -205,10 +221,16 @@ public final class HeldPolicy {
   }
 
   /** An entry that has expired is renewed as the removal that it amounts to. */
-  private PolicyChange renewal(SignedChange signed, Key author, long rosterVersion) {
+  private PolicyChange renewal(
+      SignedChange signed, PolicySet trusted, Key author, long rosterVersion) {
     PolicyChange old = signed.change();
     boolean lasts = outlastsRenewal(old);
     var renewal = new Renewal(old.placeMillis(), rosterVersion, keys.firstSignersOf(signed));
+    String start =
+        lasts && old.kind().equals(PolicyChange.PAUSE)
+            ? Interventions.detailOfPause(
+                Interventions.startOfPause(old, trusted), old.placeMillis())
+            : "";
     return new PolicyChange(
         lasts ? old.kind() : PolicyChange.REMOVE,
         lasts ? old.subject() : old.topic(),
@@ -218,6 +240,6 @@ public final class HeldPolicy {
         lasts ? old.untilMillis() : PolicyChange.FOR_GOOD,
         old.replacesUpToMillis(),
         old.note(),
-        renewal.detailFor(old));
+        (start + " " + renewal.detailFor(old)).strip());
   }
 }

@@ -11,6 +11,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.policy.PolicyView.InForce;
@@ -37,8 +40,14 @@ public record Interventions(
   /** How the subject of a lift of every prefix begins. */
   public static final String SINCE = "since ";
 
+  private static final Pattern CONTINUES = Pattern.compile("from (\\d{1,17})(?: .*)?");
+
   /** The times of the quorums that a lift ends, with both ends. */
-  public record Span(long fromMillis, long toMillis) {}
+  public record Span(long fromMillis, long toMillis) {
+    public boolean has(long millis) {
+      return millis != NEVER && fromMillis <= millis && millis <= toMillis;
+    }
+  }
 
   static Interventions of(List<InForce> entries, PolicySet set) {
     long pausedMillis = Long.MAX_VALUE;
@@ -89,35 +98,60 @@ public record Interventions(
     return pausedSinceMillis != Long.MAX_VALUE;
   }
 
-  /** Whether a lift ends what a quorum or a verdict of that time caused. */
+  /** Whether a lift ends what a verdict of that time caused. */
   public boolean lifts(Prefix prefix, long millis) {
-    return liftsAll(millis) || millis <= liftsByPrefix.getOrDefault(prefix, Long.MIN_VALUE);
+    return dateOfLift(prefix, millis) != NEVER;
   }
 
-  /** The same, for a lift of every prefix. */
+  /** The date of the last lift that covers that time, or NEVER. */
+  public long dateOfLift(Prefix prefix, long millis) {
+    long dateMillis = millis <= dateOfLift(prefix) ? dateOfLift(prefix) : NEVER;
+    for (Span span : liftsOfAll) {
+      dateMillis = Math.max(dateMillis, span.has(millis) ? span.toMillis : NEVER);
+    }
+    return dateMillis;
+  }
+
+  /** The date of the last lift that names the prefix, or NEVER. */
+  public long dateOfLift(Prefix prefix) {
+    return liftsByPrefix.getOrDefault(prefix, NEVER);
+  }
+
+  /** The same, or the date at which a block is said to have ended, if a lift in force has it. */
+  public long liftedUntilMillis(Prefix prefix, long saidMillis) {
+    long dateMillis = dateOfLift(prefix);
+    for (Span span : liftsOfAll) {
+      dateMillis = Math.max(dateMillis, span.toMillis == saidMillis ? saidMillis : NEVER);
+    }
+    return dateMillis;
+  }
+
+  /** Whether a lift of every prefix covers that time. */
   public boolean liftsAll(long millis) {
     for (Span span : liftsOfAll) {
-      if (span.fromMillis <= millis && millis <= span.toMillis) {
+      if (span.has(millis)) {
         return true;
       }
     }
     return false;
   }
 
-  /** Whether some lift of the prefix is dated at that time or later. */
-  public boolean hasLiftFrom(Prefix prefix, long millis) {
-    return millis <= liftsByPrefix.getOrDefault(prefix, Long.MIN_VALUE)
-        || (!liftsOfAll.isEmpty() && millis <= liftsOfAll.getLast().toMillis);
+  public boolean hasTheLiftsOf(Interventions other) {
+    return liftsOfAll.equals(other.liftsOfAll) && liftsByPrefix.equals(other.liftsByPrefix);
   }
 
-  /** The entries behind {@link #lifts}. */
-  public List<InForce> liftsOf(Prefix prefix, long millis) {
+  /** Picks the prefixes on which the two have other lifts. */
+  public Predicate<Prefix> liftsOtherwiseThan(Interventions other) {
+    return liftsOfAll.equals(other.liftsOfAll)
+        ? prefix -> dateOfLift(prefix) != other.dateOfLift(prefix)
+        : _ -> true;
+  }
+
+  /** The lifts of that date that bear on the prefix. */
+  public List<InForce> liftsOf(Prefix prefix, long dateMillis) {
     return ofKind(LIFT).stream()
-        .filter(it -> millis <= it.change().placeMillis())
-        .filter(it ->
-            it.prefix().equals(prefix)
-                || (it.change().subject().startsWith(SINCE)
-                    && sinceMillis(it.change().subject()) <= millis))
+        .filter(it -> it.change().placeMillis() == dateMillis)
+        .filter(it -> it.prefix().equals(prefix) || it.change().subject().startsWith(SINCE))
         .toList();
   }
 
@@ -130,7 +164,9 @@ public record Interventions(
     Instant at = Instant.ofEpochMilli(change.placeMillis());
     Instant until = Instant.ofEpochMilli(change.untilMillis());
     return switch (change.kind()) {
-      case PAUSE -> "paused new blocks from %s until %s".formatted(at, until);
+      case PAUSE ->
+          "paused new blocks from %s until %s"
+              .formatted(Instant.ofEpochMilli(statedStartMillis(change)), until);
       case PROMOTE -> "promoted what %s accuse until %s".formatted(change.subject(), until);
       default ->
           (change.subject().startsWith(SINCE) ? "lifted all blocks %s, at %s" : "lifted %s at %s")
@@ -139,16 +175,31 @@ public record Interventions(
   }
 
   /** A pause that begins within another continues it, so that what was paused stays so. */
-  private static long startOfPause(PolicyChange pause, PolicySet set) {
-    long startMillis = pause.placeMillis();
+  static long startOfPause(PolicyChange pause, PolicySet set) {
+    long startMillis = statedStartMillis(pause);
     var others = new ArrayList<>(set.rivalsOf(pause));
     others.sort(Comparator.comparingLong(PolicyChange::placeMillis).reversed());
     for (PolicyChange other : others) {
       if (other.kind().equals(PAUSE) && set.heldAt(other, startMillis)) {
-        startMillis = Math.min(startMillis, other.placeMillis());
+        startMillis = Math.min(startMillis, statedStartMillis(other));
       }
     }
     return startMillis;
+  }
+
+  /**
+   * The detail with which several keys say that their pause continues one of that start. The
+   * earlier entry may be forgotten or voided first.
+   */
+  public static String detailOfPause(long startMillis, long dateMillis) {
+    return startMillis < dateMillis ? "from " + startMillis : "";
+  }
+
+  private static long statedStartMillis(PolicyChange pause) {
+    Matcher words = CONTINUES.matcher(pause.detail());
+    return !pause.onCall() && words.matches()
+        ? Math.min(pause.placeMillis(), Long.parseLong(words.group(1)))
+        : pause.placeMillis();
   }
 
   private static long sinceMillis(String subject) {

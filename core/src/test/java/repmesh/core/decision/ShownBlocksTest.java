@@ -22,7 +22,8 @@ class ShownBlocksTest {
         plain.remove(prefix);
       } else {
         boolean isLocal = random.nextBoolean();
-        var shown = new Shown(prefix, -step, random.nextInt(4_000), step, isLocal);
+        var shown =
+            new Shown(prefix, -step, random.nextInt(4_000), step, step - 1, isLocal, step % 3 == 0);
         blocks.put(shown);
         plain.put(prefix, shown);
       }

@@ -180,10 +180,162 @@ class InterventionsTest {
     accuseAll(OLD);
     mesh.nodes().forEach(node -> node.changes().clear());
     operators.publish(lift);
+    mesh.awaitAll(3_000, node -> node.core().decisions().isCertified(OLD));
     mesh.run(1_000);
 
     assertAll(OLD, State.BLOCK);
-    assertThat(mesh.nodes()).allMatch(node -> node.changes().isEmpty());
+    assertThat(statesShown()).isSubsetOf(State.LOCAL, State.BLOCK);
+  }
+
+  @Test
+  void laterAccusationsRenewABlockThatALiftHasSpared() {
+    say(OLD, 90, 0, 1);
+    long sinceMillis = mesh.nowMillis();
+    say(OLD, 90, 2);
+    say(OLD, 90, 3);
+    operators.publish(liftSince(sinceMillis));
+    long untilMillis = untilMillis(OLD);
+    mesh.nodes().forEach(node -> node.changes().clear());
+    say(OLD, 90, 5);
+    assertThat(untilMillis(OLD)).isGreaterThan(untilMillis);
+    assertThat(statesShown()).isEmpty();
+    restart(away);
+    assertAll(OLD, State.BLOCK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLiftThatIsPublishedLateGoesByTheVerdictsUpToItsDate(boolean wasRenewedInItsSpan) {
+    say(OLD, 79, 0, 1, 2);
+    long sinceMillis = mesh.nowMillis();
+    say(OLD, 79, wasRenewedInItsSpan ? new int[] {0, 1, 2} : new int[] {0, 1});
+    SignedChange lift = liftSince(sinceMillis);
+    mesh.run(1_000);
+    say(OLD, 79, 3);
+    operators.publish(lift);
+    mesh.run(3_000);
+    assertThat(mesh.nodes())
+        .allMatch(
+            node -> (node.core().decisions().pooledBlock(OLD) == null) == wasRenewedInItsSpan);
+
+    mesh.run(mesh.rules().memoryMillis());
+    restart(away);
+    assertAll(OLD, wasRenewedInItsSpan ? State.NONE : State.BLOCK);
+  }
+
+  @Test
+  void anOlderBlockThatIsLiftedInAPauseDoesNotReturnInIt() {
+    accuseAll(OLD);
+    long sinceMillis = mesh.nowMillis();
+    accuseAll(OLD);
+    operators.publish(joint(PAUSE, "*", 10 * MINUTE), liftSince(sinceMillis));
+    mesh.awaitAll(1_000, node -> node.stateOf(OLD) == State.WATCH);
+    mesh.nodes().forEach(node -> node.changes().clear());
+    accuseAll(OLD);
+    assertThat(statesShown()).containsOnly(State.PAUSED);
+    restart(away);
+    assertAll(OLD, State.PAUSED);
+  }
+
+  @Test
+  void theFirstQuorumAfterALiftIsLocalUntilItHasItsOwnCertificate() {
+    accuseAll(OLD);
+    operators.publish(joint(LIFT, OLD.toString(), 120 * MINUTE));
+    mesh.cut(node -> node < 3);
+    say(OLD, 79, 0, 1, 2);
+    assertThat(mesh.node(0).stateOf(OLD)).isEqualTo(State.LOCAL);
+    assertThat(mesh.node(0).core().decisions().isCertified(OLD)).isFalse();
+    mesh.heal();
+    mesh.awaitAll(10_000, node -> node.stateOf(OLD) == State.BLOCK);
+  }
+
+  @Test
+  void blocksThatReturnAfterALiftAreCertifiedAsSoonAsNewOnes() {
+    long sinceMillis = mesh.nowMillis();
+    Entry[] surge = verdicts(5_000, 79);
+    mesh.nodes().subList(0, 3).forEach(node -> node.post(null, surge));
+    mesh.run(5_000);
+    operators.publish(liftSince(sinceMillis));
+    mesh.run(1_000);
+    mesh.nodes().subList(0, 3).forEach(node -> node.post(null, surge));
+    mesh.run(5_000);
+    away.kill();
+    away.data().wipe();
+    away.start();
+    mesh.await(20_000, () -> Attacks.isFresh(away));
+    assertThat(away.core().decisions().blocks()).hasSize(surge.length);
+    assertThat(surge)
+        .allMatch(it ->
+            away.core().decisions().pooledBlock(it.prefix()).sinceMillis() > sinceMillis + 5_000);
+  }
+
+  @Test
+  void aQuorumFromBeforeThePauseIsEnforcedThoughItIsCertifiedInIt() {
+    mesh.cut(node -> node < 3);
+    say(OLD, 79, 0, 1, 2);
+    mesh.run(10_000);
+    operators.submit(5, joint(PAUSE, "*", 10 * MINUTE));
+    say(OLD, 79, 0, 1, 2);
+    say(NEW, 79, 0, 1, 2);
+    mesh.heal();
+    mesh.awaitAll(15_000, node -> node.stateOf(OLD) == State.BLOCK);
+    mesh.run(3_000);
+    assertAll(OLD, State.BLOCK);
+    assertAll(NEW, State.PAUSED);
+    assertThat(mesh.node(0).changes())
+        .noneMatch(it -> it.prefix().equals(OLD) && it.to() == State.PAUSED);
+  }
+
+  @Test
+  void aLiftedLocalBlockDoesNotReturnAtARestart() {
+    say(OWN, 100, away.number());
+    long sinceMillis = mesh.nowMillis();
+    mesh.run(1_000);
+    say(OWN, 100, away.number());
+    operators.publish(liftSince(sinceMillis));
+    mesh.await(1_000, () -> away.stateOf(OWN) == State.NONE);
+    restart(away);
+    assertThat(away.stateOf(OWN)).isEqualTo(State.NONE);
+    say(OWN, 100, away.number());
+    assertThat(away.stateOf(OWN)).isEqualTo(State.LOCAL);
+  }
+
+  @Test
+  void aPauseThatWasDraftedEarlierHoldsBackAnAccusationThatGotItsWatchSince() {
+    say(OWN, 80, 0);
+    SignedChange pause = joint(PAUSE, "*", MINUTE);
+    mesh.run(1_000);
+    say(OWN, 20, seatsOfSites(3));
+    operators.publish(pause);
+    mesh.run(1_000);
+    assertThat(mesh.node(0).stateOf(OWN)).isEqualTo(State.PAUSED);
+  }
+
+  @Test
+  void aRenewedPauseStillContinuesOneThatHasEnded() {
+    operators.publish(joint(PAUSE, "*", 10_000));
+    accuseAll(NEW);
+    operators.publish(joint(PAUSE, "*", 60 * MINUTE));
+    mesh.run(10_000);
+    var next =
+        new PolicyKeys(
+            KEYS.stream().filter(it -> !it.name().equals("bob")).toList(), 2, mesh.nowMillis());
+    operators.publish(operators.renewals(ALICE, CAROL).toArray(SignedChange[]::new));
+    assertThat(operators.held().lostUnder(next)).isEmpty();
+    operators.enrol(next);
+    mesh.run(15_000);
+    assertAll(NEW, State.PAUSED);
+  }
+
+  @Test
+  void aRosterThatWouldVoidTheStartOfAPauseIsFoundOut() {
+    SignedChange first = joint(PAUSE, "*", 10_000);
+    operators.publish(first);
+    mesh.run(5_000);
+    var next = new PolicyKeys(KEYS, 2, mesh.nowMillis() - 1_000);
+    operators.publish(alone(ON_CALL, PAUSE, "*", 20 * MINUTE));
+    mesh.run(10_000);
+    assertThat(operators.held().lostUnder(next)).containsExactly(first);
   }
 
   @Test
@@ -421,6 +573,17 @@ class InterventionsTest {
         .forEach(seat ->
             mesh.node(seat).post(null, new Entry(Kind.ATTACK, prefix, Category.SCAN, confidence)));
     mesh.run(4_000);
+  }
+
+  private List<State> statesShown() {
+    return mesh.nodes().stream()
+        .flatMap(node -> node.changes().stream())
+        .map(it -> it.to())
+        .toList();
+  }
+
+  private long untilMillis(Prefix prefix) {
+    return away.core().decisions().pooledBlock(prefix).untilMillis();
   }
 
   private void restart(TestNode node) {

@@ -104,6 +104,22 @@ class PauseAfterRestartTest {
     assertThat(List.of(mesh.node(3), node)).map(it -> it.stateOf(early)).containsOnly(State.EARLY);
   }
 
+  @Test
+  void aNodeThatWasDownUntilTheFirstClaimsHadGoneKeepsAnOlderCertifiedBlock() {
+    accuse(OLD);
+    node.kill();
+    publish(PolicyChange.PAUSE, "*");
+    for (int minute = 0; minute < 17; minute++) {
+      mesh.run(MINUTE - 8_000);
+      accuse(OLD);
+      accuse(NEW);
+    }
+    start(true);
+    assertThat(List.of(OLD, NEW))
+        .map(it -> node.stateOf(it.prefixes().getFirst()))
+        .containsExactly(State.BLOCK, State.PAUSED);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"expired", "lifted"})
   void whatEndedWhileTheNodeWasDownBeginsAnew(String how) {

@@ -284,16 +284,17 @@ public final class Core {
   /** The pauses, the promotion or the lifts that have put exactly this prefix in that state. */
   public List<PolicyView.InForce> interventionsOn(Prefix prefix, State state) {
     Interventions all = policy().interventions();
-    long quorumMillis = quorumMillis(prefix);
     return switch (state) {
       case PAUSED -> all.ofKind(PolicyChange.PAUSE);
       case EARLY -> all.ofKind(PolicyChange.PROMOTE);
       case BLOCK, LOCAL -> List.of();
-      default -> quorumMillis == Timing.NEVER ? List.of() : all.liftsOf(prefix, quorumMillis);
+      default -> core.decisions().liftsOf(prefix);
     };
   }
 
-  /** The time by which a lift judges the prefix's pooled block, or NEVER if there is none. */
+  /**
+   * The time by which a new lift would judge the prefix's pooled block, or NEVER if there is none.
+   */
   public long quorumMillis(Prefix prefix) {
     return core.decisions().quorumMillis(prefix);
   }

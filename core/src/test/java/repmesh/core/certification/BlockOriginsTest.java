@@ -1,0 +1,135 @@
+package repmesh.core.certification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.certification.Story.TARGET;
+import static repmesh.core.host.Timing.NEVER;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.decision.state.State;
+import repmesh.core.evidence.Stance;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
+import repmesh.core.policy.Operators;
+import repmesh.core.policy.PolicyChange;
+import repmesh.core.wire.MessageType;
+
+/** A liar that claims first, or claims a renewal, cannot move a block across the pause. */
+class BlockOriginsTest {
+  private final Story story = new Story(7, 1);
+  private final Operators operators = new Operators(story.mesh);
+  private final Liar liar = story.capture(6);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFirstClaimCannotDateAnOlderBlockInThePause(boolean statesADate) {
+    loseHonestClaims();
+    long quorumMillis = story.mesh.nowMillis();
+    accuse();
+    story.await(Story::awaitsCertificate);
+    pause();
+    claim(quorumMillis, statesADate ? new Origin(story.mesh.nowMillis(), NEVER) : Origin.UNSTATED);
+    assertStaysThenCertified(State.LOCAL, State.BLOCK);
+  }
+
+  @Test
+  void theFirstClaimCannotDateANewBlockBeforeThePause() {
+    long beforeMillis = story.mesh.nowMillis() - 1;
+    pause();
+    loseHonestClaims();
+    long quorumMillis = story.mesh.nowMillis();
+    accuse();
+    story.await(node -> node.stateOf(TARGET) == State.PAUSED);
+    claim(quorumMillis, new Origin(beforeMillis, NEVER));
+    assertStaysThenCertified(State.PAUSED, State.PAUSED);
+  }
+
+  /** Seats whose evidence differs for good would otherwise never certify the block. */
+  @Test
+  void onceNoHonestClaimHasGotThroughForFiveSecondsALaterDateWillDo() {
+    loseHonestClaims();
+    long quorumMillis = story.mesh.nowMillis();
+    accuse();
+    story.await(Story::awaitsCertificate);
+    pause();
+    story.mesh.run(5_000);
+    claim(quorumMillis, new Origin(story.mesh.nowMillis(), NEVER));
+    story.await(node -> node.core().decisions().isCertified(TARGET));
+  }
+
+  @Test
+  void aRenewalCannotSayThatItsBlockWasLifted() {
+    accuse();
+    story.await(Story::blocks);
+    long liftedMillis = story.mesh.nowMillis();
+    pause();
+    loseHonestClaims();
+    long quorumMillis = story.mesh.nowMillis();
+    accuse();
+    story.mesh.run(1_000);
+    claim(quorumMillis, new Origin(story.mesh.nowMillis(), liftedMillis));
+    assertStaysThenCertified(State.BLOCK, State.BLOCK);
+  }
+
+  @Test
+  void aFindingReadsBackWithOrWithoutItsOrigin() {
+    for (Origin origin :
+        List.of(Origin.UNSTATED, new Origin(7, NEVER), new Origin(1_900_000, 1_800_000))) {
+      Finding finding = new Finding.Quorum(Stance.ATTACK, TARGET, 1_000_000, 60_000, origin);
+      assertThat(ByteReader.decode(ByteWriter.encode(finding::write), Finding::read))
+          .isEqualTo(finding);
+    }
+  }
+
+  @Test
+  void theEarliestClaimDatesABlockInAnyOrder() {
+    var early = new QuorumTimes.Attack(1_000, 9_000, 1_250);
+    var late = new QuorumTimes.Attack(1_100, 9_100, 1_500);
+    var first = new Origin(1_200, NEVER);
+    var second = new Origin(1_300, NEVER);
+    QuorumTimes times = QuorumTimes.NONE.with(early, first).with(late, second);
+    assertThat(QuorumTimes.NONE.with(late, second).with(early, first)).isEqualTo(times);
+    assertThat(times.beganMillis()).isEqualTo(1_200);
+  }
+
+  private void assertStaysThenCertified(State meanwhile, State certified) {
+    story.always(2_000, node -> node.stateOf(TARGET) == meanwhile);
+    story.mesh.filter((_, _, _) -> true);
+    story.await(node -> node.core().decisions().isCertified(TARGET));
+    story.always(2_000, node -> node.stateOf(TARGET) == certified);
+  }
+
+  /** Too weakly for a block by a node's own sensor. */
+  private void accuse() {
+    for (int seat = 0; seat < 2; seat++) {
+      story.mesh.node(seat).post(null, new Entry(Kind.ATTACK, TARGET, Category.SCAN, 79));
+    }
+    story.mesh.run(200);
+  }
+
+  private void claim(long quorumMillis, Origin origin) {
+    long spanMillis = story.mesh.rules().spanMillis();
+    liar.claimInTurn(
+        NEVER,
+        List.of(),
+        new Finding.Quorum(Stance.ATTACK, TARGET, quorumMillis, spanMillis, origin));
+  }
+
+  private void loseHonestClaims() {
+    story.losePullsOfClaims();
+    story.mesh.filter((_, _, frame) -> MessageType.of(frame) != MessageType.CLAIM);
+  }
+
+  private void pause() {
+    long now = story.mesh.nowMillis();
+    var pause =
+        new PolicyChange(
+            PolicyChange.PAUSE, "*", Operators.ALICE.key(), false, now, now + 600_000, 0, "", "");
+    operators.publish(operators.sign(pause, Operators.ALICE, Operators.BOB));
+  }
+}
