@@ -3,6 +3,7 @@ package repmesh.lab.sim;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import repmesh.core.policy.PolicyKeys;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
@@ -58,6 +59,11 @@ final class Operator {
   void retire(List<SimulatedMachine> seats) {
     world.note("retires " + seats);
     seats.forEach(world::retire);
+    enrol(world.roster(), List.of());
+  }
+
+  void enrol(PolicyKeys keys) {
+    world.setPolicyKeys(keys);
     enrol(world.roster(), List.of());
   }
 

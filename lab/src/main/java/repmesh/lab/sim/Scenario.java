@@ -70,7 +70,8 @@ public enum Scenario {
   TWO_ROSTERS_LATER,
   THREE_SIDES,
   THIEF_IN_A_CHANGE,
-  DRIPPED_HANDOVERS;
+  DRIPPED_HANDOVERS,
+  INTERVENTIONS;
 
   /** 0 for a short life, 1 for a short hold too, 4 for a hold of minutes, or else the default. */
   int drawRules(RandomGenerator random) {
@@ -103,6 +104,7 @@ public enum Scenario {
       case RANDOM -> new SimulatedFaults(run)::injectAll;
       case LARGE -> new SimulatedFaults(run)::injectAFew;
       case LONG_RANDOM -> new SimulatedFaults(run)::outlastTheNews;
+      case INTERVENTIONS -> new SimulatedFaults(run)::interveneAtOnce;
       case FIFTH_DEAD -> () -> script.loseAFifth(SimulatedMachine::kill, SimulatedMachine::start);
       case FIFTH_SILENT ->
           () -> script.loseAFifth(SimulatedMachine::pause, SimulatedMachine::resume);

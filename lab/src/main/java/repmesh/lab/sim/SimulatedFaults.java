@@ -69,6 +69,34 @@ final class SimulatedFaults {
     run.epilogues().add(rosterChanges::stealAPast);
     run.epilogues().add(this::changeManySeats);
     run.epilogues().add(this::captureAcrossACut);
+    run.epilogues().add(this::interveneAtTimes);
+  }
+
+  /** It comes last, since the other judges know nothing of the policy. */
+  private void interveneAtTimes() {
+    if (random.nextBoolean() && world.seats().size() <= InterventionScript.MOST_SEATS) {
+      run.stories().resume();
+      run.clients().resumeRetrying();
+      intervene();
+      run.converge();
+    }
+  }
+
+  /** With faults that leave the seats and the clocks as they are. */
+  private void intervene() {
+    planned.clear();
+    deck.removeIf(fault ->
+        fault.isOperators()
+            || fault == SimulatedFault.SUSPEND
+            || fault == SimulatedFault.WRONG_CLOCK);
+    new InterventionScript(run, operator)
+        .playAmong(() -> injectSome(random.nextInt(4, 10), 30_000));
+  }
+
+  void interveneAtOnce() {
+    operator.beginRounds();
+    conspiracies.play();
+    intervene();
   }
 
   /** Each needs a quiet mesh, since other traffic would give the liars away. */
@@ -110,9 +138,13 @@ final class SimulatedFaults {
   }
 
   private void inject(int faults, int gapMillis) {
-    int faultsLeft = faults;
     operator.beginRounds();
     conspiracies.play();
+    injectSome(faults, gapMillis);
+  }
+
+  private void injectSome(int faults, int gapMillis) {
+    int faultsLeft = faults;
     while (faultsLeft + planned.size() > 0) {
       world.timeline().runFor(random.nextInt(gapMillis));
       SimulatedMachine target = disruptions.pick(SimulatedMachine::isRunning);

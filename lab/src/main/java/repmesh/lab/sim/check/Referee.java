@@ -44,6 +44,7 @@ public final class Referee {
   private final HoldCheck holds;
   private final BlockCheck blocks;
   private final FreshnessCheck freshness;
+  private final InterventionCheck interventions;
   private int readsUnderWay;
 
   public Referee(World world, Clients clients) {
@@ -58,6 +59,8 @@ public final class Referee {
     var lies = new Lies();
     sleep = new UnseenSleep(world);
     reference = new Reference(world, rosters, verdictReach, weights, lies, sleep);
+    interventions = new InterventionCheck(world, verdictReach, weights, lies);
+    clients.listen(interventions);
     repairClaims = new RepairClaimCheck(world, custody, reach);
     var lifts = new DueLifts(world, reference, reach);
     holds = new HoldCheck(world, reference, lifts, rosters, reach);
@@ -76,6 +79,15 @@ public final class Referee {
             new WriteCheck(world, reach, custody, rosters))
         .forEach(clients::listen);
     world.timeline().every(ROUND_MILLIS, this::check);
+  }
+
+  /**
+   * From now on the policy may end or hold back any block. So the judge of interventions says which
+   * are due, and the others only that each has a quorum, and ends.
+   */
+  public InterventionCheck interventions() {
+    reference.leaveToThePolicy();
+    return interventions;
   }
 
   /** To be called whenever a fault begins or ends. */
@@ -263,6 +275,7 @@ public final class Referee {
       }
     }
     blocks.check();
+    interventions.check();
   }
 
   /** The reference goes by the weights that nodes show, so it would not see this. */

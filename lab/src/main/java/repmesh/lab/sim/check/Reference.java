@@ -57,6 +57,7 @@ final class Reference implements Clients.Listener {
   private final WeightHistory weights;
   private final Lies lies;
   private final UnseenSleep sleep;
+  private boolean hasPolicy;
 
   Reference(
       World world,
@@ -126,9 +127,14 @@ final class Reference implements Clients.Listener {
     return watched;
   }
 
+  /** No block must hold any more, as far as this can tell. */
+  void leaveToThePolicy() {
+    hasPolicy = true;
+  }
+
   /** Whether verdicts acknowledged by {@code acknowledgedMillis} make a block that still holds. */
   boolean mustBlock(Prefix prefix, long acknowledgedMillis) {
-    return mustLead(prefix, true, acknowledgedMillis, _ -> false);
+    return !hasPolicy && mustLead(prefix, true, acknowledgedMillis, _ -> false);
   }
 
   /** Whether those verdicts make a quorum of clears that is newer than any quorum of accusers. */
@@ -268,7 +274,7 @@ final class Reference implements Clients.Listener {
   boolean mayHaveExpired(Prefix prefix) {
     boolean hasLiars = world.everSeated().stream().anyMatch(seat -> !seat.isHonest());
     long lastsMillis = rules.holdMillis() + (hasLiars ? 0 : rules.lifeMillis()) - SKEW_MILLIS;
-    return world.nowMillis() >= firstVoteMillis(prefix) + lastsMillis;
+    return hasPolicy || world.nowMillis() >= firstVoteMillis(prefix) + lastsMillis;
   }
 
   /** Whether some quorum of accusers may be as new as some quorum of clears. */

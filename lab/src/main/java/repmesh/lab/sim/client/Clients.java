@@ -54,6 +54,10 @@ public final class Clients {
     return requests;
   }
 
+  public void resumeRetrying() {
+    retries = true;
+  }
+
   public void stopRetrying() {
     retries = false;
   }

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.policy.PolicyKeys;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Directory;
@@ -253,6 +254,16 @@ public final class World {
 
   public void move(SimulatedMachine seat, String address) {
     sign(roster.roster().move(nameOf(seat), address));
+  }
+
+  /** A key that no machine holds. */
+  public Signer newKey() {
+    return keys.create((_, _) -> {});
+  }
+
+  /** Signs a roster with those policy keys. */
+  public void setPolicyKeys(PolicyKeys next) {
+    sign(next.applyTo(roster.roster()));
   }
 
   /** Signs the newest roster again, as one that does without the seats of the one before. */
