@@ -119,10 +119,9 @@ final class CertifiedFindings {
   /** Whether it has no certificate, and no certified quorum of the other stance outdoes it. */
   boolean isUndecided(Finding.Quorum quorum) {
     QuorumTimes times = of(quorum.prefix());
-    return isNew(quorum)
-        && (quorum.stance() == Stance.ATTACK
-            ? quorum.millis() >= times.clearMillis()
-            : quorum.millis() > times.attackMillis());
+    return quorum.stance() == Stance.ATTACK
+        ? isNewer(quorum) && quorum.millis() >= times.clearMillis()
+        : quorum.millis() > Math.max(times.attackMillis(), times.clearMillis());
   }
 
   void merge(Finding finding, long turnMillis) {

@@ -364,7 +364,7 @@ public final class FoundAttacks {
     return origins.contradicts(quorum) && !certified.isNew(quorum, turnMillis);
   }
 
-  private boolean bearsOut(Prefix prefix, long quorumMillis) {
+  boolean bearsOut(Prefix prefix, long quorumMillis) {
     if (isTooLateToEndorse(quorumMillis)
         || isSpent(prefix, quorumMillis)
         || quorumMillis < inherited.millisOf(prefix, Stance.CLEAR)) {

@@ -68,7 +68,9 @@ final class RecalledVotes {
 
   FoundAttacks.@Nullable Found dueBlock(Prefix prefix) {
     Finding.Quorum own = attacks.get(prefix);
-    return own == null ? null : new FoundAttacks.Found(own.millis(), clock.nowMillis(), NEVER);
+    return own == null
+        ? null
+        : new FoundAttacks.Found(own.millis(), own.origin(), clock.nowMillis(), NEVER, 0);
   }
 
   /** Since when some have waited for a certificate, or {@link Long#MAX_VALUE}. */
