@@ -524,11 +524,14 @@ public final class MeshCore {
     return certification.attestHistory() || wasWaiting;
   }
 
-  /** Takes an operator's word that the marked pages which it lacks are lost. False if none are. */
+  /**
+   * Takes an operator's word that the marked pages which it lacks are lost, and so are the disks
+   * that would bear out its blocks from before an upgrade. False if it waited for neither.
+   */
   public boolean giveUpPages() {
     boolean wasWaiting = !gossip.awaited().missing().isEmpty();
     gossip.awaited().giveUpMissing();
-    return wasWaiting;
+    return certification.giveUpInherited() || wasWaiting;
   }
 
   /** Whether it is asking where its log ends, and most seats have yet to answer. */

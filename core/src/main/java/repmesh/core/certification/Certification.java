@@ -205,6 +205,11 @@ public final class Certification {
     return membership.attestSeals() || wasWaiting;
   }
 
+  /** Takes an operator's word that blocks from before an upgrade will get no certificate. */
+  public boolean giveUpInherited() {
+    return inherited.giveUp();
+  }
+
   public QuorumTimes certified(Prefix prefix) {
     return certified.of(prefix);
   }

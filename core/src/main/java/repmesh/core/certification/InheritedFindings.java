@@ -144,7 +144,7 @@ final class InheritedFindings {
   /** Once under W − f seats lack a watermark, whatever W − f honest disks had is certified. */
   void tick(boolean isCertified) {
     if (isCertified || certified.progressMillis() != NEVER) {
-      List.copyOf(due).forEach(this::settle);
+      giveUp();
     }
     if (!quorums.isEmpty() && expiries.isDue(clock.uptimeMillis())) {
       long endMillis = isOver() ? Long.MAX_VALUE : clock.nowMillis();
@@ -153,6 +153,13 @@ final class InheritedFindings {
           .toList()
           .forEach(own -> forget(own.prefix()));
     }
+  }
+
+  /** Its blocks are only offered from now on. False if none was due. */
+  boolean giveUp() {
+    List<Prefix> given = List.copyOf(due);
+    given.forEach(this::settle);
+    return !given.isEmpty();
   }
 
   private void forget(Prefix prefix) {

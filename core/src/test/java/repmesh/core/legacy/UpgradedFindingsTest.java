@@ -65,6 +65,19 @@ class UpgradedFindingsTest {
   }
 
   @Test
+  void orUntilTheOperatorGivesItUpAtThoseThatHaveIt() {
+    IntStream.range(0, 4)
+        .forEach(node -> old.saveQuorums(node, List.of(new LegacyQuorums(TARGET, OLD_MILLIS, 0))));
+    old.start(node -> node != 3);
+    old.mesh.run(20_000);
+
+    IntStream.range(0, 3)
+        .forEach(node -> assertThat(old.mesh.node(node).core().giveUpPages()).isTrue());
+
+    old.mesh.await(10_000, () -> old.mesh.running().stream().allMatch(Attacks::isFresh));
+  }
+
+  @Test
   void theFirstNodesToStartStillListTheirBlocks() {
     IntStream.range(0, 7)
         .forEach(node -> old.saveQuorums(node, List.of(new LegacyQuorums(TARGET, OLD_MILLIS, 0))));
