@@ -30,7 +30,8 @@ record PastReasons(Explanation why, PastState past, long expiredBeforeMillis) {
     State state = why.subject().state();
     return switch (past.condition()) {
       // Only the verdicts show whether it was watched.
-      case FRESH -> state != State.NONE || expiredBeforeMillis == 0;
+      case FRESH ->
+          state != State.NONE || (expiredBeforeMillis == 0 && why.progress().unreachable() == 0);
       case STALE -> state != State.NONE && state != State.WATCH;
       case SYNCING -> false;
     };

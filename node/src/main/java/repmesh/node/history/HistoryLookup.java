@@ -137,8 +137,11 @@ final class HistoryLookup {
     }
     learnt.forEach((prefix, later) -> {
       Decided then = decided.get(prefix);
+      // An allow or a pause that a stale node had not heard of may have overridden the block.
       boolean isBetter =
-          (then != null && then.state() == State.BLOCK) ? !heldThen(then.block()) : !wasFresh();
+          (then != null && then.state() == State.BLOCK)
+              ? !heldThen(then.block())
+              : condition == Condition.SYNCING;
       if (isBetter) {
         decided.put(prefix, later);
       }

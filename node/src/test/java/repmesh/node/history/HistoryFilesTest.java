@@ -107,6 +107,19 @@ final class HistoryFilesTest {
   }
 
   @Test
+  void aBlockThatIsLearntAfterACutDoesNotReplaceWhatTheNodeSaidInIt() throws IOException {
+    start(START);
+    writer.became(START + 10_000, Condition.STALE);
+    writer.became(START + 50_000, Condition.FRESH);
+    var block = new Block(NETWORK, START + 30_000, START + 90_000);
+    writer.add(new HistoryRecord.Decided(START + 50_100, NETWORK, State.BLOCK, block));
+    writer.write(START + 51_000);
+
+    assertThat(at(START + 31_000))
+        .matches(it -> it.condition() == Condition.STALE && it.enforced().isEmpty());
+  }
+
+  @Test
   void aBlockFromAnOldDiskSaysNothingOfTheTimeAway() throws IOException {
     writer.add(
         new HistoryRecord.Decided(
