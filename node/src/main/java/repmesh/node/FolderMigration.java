@@ -91,16 +91,23 @@ public final class FolderMigration implements KeyFiles {
       Disk history,
       Executor coreThread) {
     check(directory, data::load);
-    if (fileOf(Name.TAIL).isOfAnEarlierVersion()) {
+    int self = directory.placeOf(id).number();
+    if (hasRunAnEarlierRelease(data::load, self)) {
       EvidenceShares.noteUnknownQuota(history, System.currentTimeMillis());
       sync(history, coreThread);
     }
-    int self = directory.placeOf(id).number();
     new Migration(directory, self, rules, verifier, data, history, this, it -> sync(it, coreThread))
         .run(heads());
     // From here on earlier releases refuse the folder.
     fileOf(Name.TAIL).raiseVersion();
     SideFile.ofKeptPages(keyFile, id).replaceIfOther(LegacyKeyFiles.closedList());
+  }
+
+  /** The empty file that comes with a new key is of no release. */
+  boolean hasRunAnEarlierRelease(LegacyValues data, int self) {
+    byte[] lastSeal = SideFile.ofLastSeal(keyFile, id).read();
+    return fileOf(Name.TAIL).isOfAnEarlierVersion()
+        && ((lastSeal != null && lastSeal.length > 0) || Migration.hasOldTail(this, data, self));
   }
 
   @Override

@@ -23,6 +23,7 @@ import repmesh.cli.client.NodePolicy;
 import repmesh.cli.client.RunningNode;
 import repmesh.cli.print.Result;
 import repmesh.core.log.Allowance;
+import repmesh.core.log.EarlierShares;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.policy.PolicyKeys;
 import repmesh.core.policy.SeatAddresses;
@@ -468,8 +469,8 @@ public final class RosterCommand {
     SignedRoster next =
         unsigned(
             isShort(before)
-                ? Lineage.carry(draft, before.roster())
-                : Lineage.begin(draft, before.roster()));
+                ? EarlierShares.carry(Lineage.carry(draft, before.roster()), before.roster())
+                : EarlierShares.begin(Lineage.begin(draft, before.roster()), before.roster()));
     if (!isShort(before)) {
       RosterFile.write(RosterDiff.before(target.file), before);
     }

@@ -113,7 +113,8 @@ public final class Certification {
     Weights first = weightsOf(membership.inForce());
     evidence = new EvidenceStore(rules, first, EvidenceStore.saltOf(secret), machine.worker());
     evidence.fitIn(machine.heapBytes());
-    shares = new EvidenceShares(evidence, membership, machine.keyFolder().history());
+    shares =
+        new EvidenceShares(evidence, membership, machine.keyFolder().history(), machine.disk());
     CarriedFindings carried = CarriedFindings.in(machine.keyFolder().history());
     carriedMillis = carried.countedMillis();
     carriesFindings = CarriedFindings.areIn(machine.keyFolder().history());
@@ -403,7 +404,7 @@ public final class Certification {
     clock.forgetBefore(history.floorMillis());
     weigh();
     evidence.expire(certified.countedMillis() - rules.memoryMillis(), horizonMillis());
-    shares.tick(clock.nowMillis());
+    shares.tick();
     attacks.tick(evidence.overdrafts());
     lifts.tick();
     certified.outcomes().review(history.floorMillis(), clock.nowMillis());

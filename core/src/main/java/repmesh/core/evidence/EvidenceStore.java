@@ -89,7 +89,6 @@ public final class EvidenceStore {
   private long mostBytes = Long.MAX_VALUE;
   private long nowMillis = NEVER;
   private long horizonMillis = NEVER;
-  private long doubtedUntilMillis = NEVER;
 
   public EvidenceStore(Rules rules, Weights weights, Salt salt) {
     this(rules, weights, salt, Worker.AT_ONCE);
@@ -135,11 +134,6 @@ public final class EvidenceStore {
     retention.shareOut(ofSeat, ofGuest);
   }
 
-  /** The quota may have been higher until then, so a seat that was beyond its share is no liar. */
-  public void doubtSharesUntil(long millis) {
-    doubtedUntilMillis = Math.max(doubtedUntilMillis, millis);
-  }
-
   /** Grows whenever a seat loses verdicts that are beyond its share, which can undo a quorum. */
   public long overdrafts() {
     finish();
@@ -152,7 +146,7 @@ public final class EvidenceStore {
    */
   public void forEachFlooder(IntConsumer taker) {
     finish();
-    retention.forEachFlooderSince(Math.max(horizonMillis, doubtedUntilMillis), taker);
+    retention.forEachFlooderSince(horizonMillis, taker);
   }
 
   /** What is submitted to it runs after the filing of the pages so far. */
@@ -433,7 +427,7 @@ public final class EvidenceStore {
   /** It has had room for every verdict from this time on that could count. */
   public long lostUntilMillis() {
     finish();
-    return retention.lostUntilMillis(weights(), doubtedUntilMillis > deadMillis());
+    return retention.lostUntilMillis(weights());
   }
 
   public Weights weights() {

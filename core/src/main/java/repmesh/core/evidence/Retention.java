@@ -185,16 +185,13 @@ final class Retention {
     }
   }
 
-  /**
-   * No reporter with weight has lost a verdict from then on for want of memory, or if {@code
-   * countsShares}, for going beyond its share.
-   */
-  long lostUntilMillis(Weights weights, boolean countsShares) {
-    return (countsShares ? highestFloorMillis : shedUntilMillis) <= horizonMillis
+  /** No reporter with weight has lost a verdict from then on for want of memory. */
+  long lostUntilMillis(Weights weights) {
+    return shedUntilMillis <= horizonMillis
         ? commonFloorMillis
         : logs.values().stream()
             .filter(log -> weights.of(log.reporter) > 0)
-            .mapToLong(log -> countsShares ? log.floorMillis : log.shedUntilMillis)
+            .mapToLong(log -> log.shedUntilMillis)
             .reduce(commonFloorMillis, Math::max);
   }
 

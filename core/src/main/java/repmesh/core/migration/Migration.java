@@ -75,6 +75,11 @@ public record Migration(
     return seats / 2 + 1 + LogQuorums.of(roster).toEnd() - seats > roster.liarsAtMost();
   }
 
+  /** Whether an earlier release has left the end of this key's log in either folder. */
+  public static boolean hasOldTail(KeyFiles files, LegacyValues data, int self) {
+    return OldTail.isIn(files, data, self);
+  }
+
   /** Whether the folder beside the key has been converted, so that no heads are read. */
   public static boolean hasPresentMarks(KeyFiles files) {
     byte[] marks = files.load(KeyFiles.Name.MARKS);

@@ -3,29 +3,36 @@ package repmesh.core.certification;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.certification.Story.TARGET;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.SmallEvidence;
 import repmesh.core.evidence.Weights;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Allowance;
+import repmesh.core.log.EarlierShares;
 import repmesh.core.log.EvidenceBudget;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Roster;
 import repmesh.core.testing.Bursts;
+import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestNode;
 
 /** An honest seat has used its quota, and a roster then lowers it. */
 class LowerQuotaTest {
   private final Story story = new Story(7, 1);
+  private final Roster lowered =
+      EarlierShares.begin(stating(story, "1"), story.mesh.founders().roster());
 
   LowerQuotaTest() {
     Bursts.post(story.mesh, Kind.ATTACK, 80, List.of(TARGET), 0);
     Bursts.post(story.mesh, Kind.ATTACK, 1, Bursts.prefixes(0, 50_000), 0);
-    story.publish(stating(story, "1"));
+    story.publish(lowered);
     story.mesh.run(Timing.PROMISE_MILLIS);
     story.awaitReady();
   }
@@ -48,7 +55,7 @@ class LowerQuotaTest {
   }
 
   @Test
-  void aNodeThatNeverKnewTheHigherQuotaSaysPartial() {
+  void aNodeThatNeverKnewTheHigherQuotaReadsItInTheRoster() {
     TestNode node = story.mesh.node(3);
     node.kill();
     forgetShares(node);
@@ -57,53 +64,84 @@ class LowerQuotaTest {
 
     story.block(1, 2);
 
-    story.always(5_000, each -> Story.isFresh(each) && each.core().isPartial() == (each == node));
+    story.always(5_000, each -> Story.isFresh(each) && !each.core().isPartial());
+    assertThat(evidenceOf(node).overdrafts()).isZero();
   }
 
   @Test
-  void ifNoneKnowsItNobodyIsFreshWithoutTheBlockUntilTheVerdictsHaveExpired() {
+  void soDoAllIfNoneKnowsIt() {
     story.mesh.nodes().forEach(TestNode::kill);
     story.mesh.nodes().forEach(LowerQuotaTest::forgetShares);
     story.mesh.nodes().forEach(TestNode::start);
     story.mesh.run(2 * Timing.PROMISE_MILLIS);
 
-    story.say(Kind.ATTACK, TARGET, 1, 2);
-    story.mesh.run(Timing.PROMISE_MILLIS);
+    story.block(1, 2);
 
-    story.always(5_000, node -> Story.blocksIfFresh(node) && weightOf(0, node) == 1);
-    story.mesh.run(story.mesh.rules().lifeMillis() + 60_000);
-    story.awaitReady();
+    story.always(5_000, node -> Story.isFresh(node) && weightOf(0, node) == 1);
   }
 
   @Test
-  void aConversionIsAChangeThatNoNodeHasSeen() {
-    var converted = new Story(7, 1);
-    TestNode node = converted.mesh.node(3);
+  void afterAConversionNoShareHoldsUntilWhatWasWrittenBeforeHasExpired() {
+    TestNode node = story.mesh.node(3);
+    story.mesh.run(Allowance.ROSTER_GRACE_MILLIS + story.mesh.rules().memoryMillis() + 60_000);
     node.kill();
     EvidenceShares.noteUnknownQuota(node.besideKey(), node.wallMillis());
     node.start();
-    converted.awaitReady();
+    story.awaitReady();
 
-    SmallEvidence.shareOut(node.core(), new EvidenceBudget(stating(converted, "1")));
+    evidenceOf(node).file(2, node.wallMillis(), List.of(Story.verdicts(Kind.ATTACK, 50_000)));
+    assertThat(evidenceOf(node).overdrafts()).isZero();
+
+    story.mesh.run(story.mesh.rules().memoryMillis() + 120_000);
     overdrawAt(node);
-
-    assertThat(node.core().isPartial()).isTrue();
   }
 
-  @Test
-  void theLowerShareHoldsAfterTheGraceAndANodeThatThenMissesAHigherOneSaysPartial() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatMissedRostersWithTheSameQuotaStillKnowsAFlooder(boolean losesItsRecord) {
+    story.mesh.run(Allowance.ROSTER_GRACE_MILLIS + story.mesh.rules().memoryMillis() + 60_000);
+    TestNode node = story.mesh.node(3);
+    node.kill();
+    if (losesItsRecord) {
+      MemoryFolder.Content files = node.besideKey().backup();
+      files.values().remove("evidence-shares");
+      node.besideKey().restore(files);
+    }
+    Roster last = lowered;
+    for (String days : List.of("90", "91")) {
+      last = EarlierShares.begin(last.set(Map.of("log_retention_days", List.of(days))), last);
+      story.publish(last);
+      story.mesh.run(2 * Timing.PROMISE_MILLIS);
+    }
+    node.start();
+    story.awaitReady();
+
+    overdrawAt(node);
+
+    var flooders = new ArrayList<Integer>();
+    evidenceOf(node).forEachFlooder(flooders::add);
+    assertThat(flooders).containsExactly(1);
+    assertThat(node.core().isPartial()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLowerShareHoldsAfterTheGraceAndANodeThatThenMissesAHigherOneDropsNothing(
+      boolean isStated) {
     story.mesh.run(Allowance.ROSTER_GRACE_MILLIS + story.mesh.rules().memoryMillis() + 60_000);
     overdrawAt(story.mesh.node(3));
     assertThat(story.mesh.node(3).core().isPartial()).isFalse();
 
     Prefix target = Story.prefix(60_000);
     story.mesh.cut(seat -> seat == 6);
-    Roster higher = stating(story, "1").set(Map.of(EvidenceBudget.SETTING, List.of()));
+    Roster higher =
+        EarlierShares.begin(lowered.set(Map.of(EvidenceBudget.SETTING, List.of())), lowered);
     story.publish(higher);
     story.mesh.run(Timing.PROMISE_MILLIS);
     Bursts.post(story.mesh, Kind.ATTACK, 80, List.of(target), 0);
     Bursts.post(story.mesh, Kind.ATTACK, 1, Bursts.prefixes(0, 50_000), 0);
-    story.publish(higher.set(Map.of(EvidenceBudget.SETTING, List.of("1"))));
+    Roster lower = higher.set(Map.of(EvidenceBudget.SETTING, List.of("1")));
+    story.publish(isStated ? EarlierShares.begin(lower, higher) : lower);
     story.mesh.run(Timing.PROMISE_MILLIS);
 
     story.mesh.heal();
@@ -113,9 +151,8 @@ class LowerQuotaTest {
         5_000,
         node ->
             weightOf(0, node) == 1
-                && node.core().isPartial() == (node.number() == 6)
-                && node.core().isPartial()
-                    == (evidenceOf(node).support(target, story.mesh.nowMillis()).attack() == 0));
+                && !node.core().isPartial()
+                && evidenceOf(node).support(target, story.mesh.nowMillis()).attack() > 0);
   }
 
   private static Roster stating(Story story, String mib) {

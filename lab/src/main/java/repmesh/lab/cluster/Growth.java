@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import repmesh.core.log.EarlierShares;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -35,7 +36,8 @@ public final class Growth {
     long wantedMillis = millisAfter(countsAfter);
     Api node = freshNode();
     List<Member> added = prepare(count);
-    Roster roster = RosterFile.parse(node.roster()).roster();
+    Roster before = RosterFile.parse(node.roster()).roster();
+    Roster roster = before;
     long countsFromMillis = wantedMillis + UNTIL_FURTHER_NOTICE.toMillis();
     for (Member seat : added) {
       roster =
@@ -44,13 +46,15 @@ public final class Growth {
                   Key.parse(seat.id()), seat.name(), seat.site(), cluster.peerAddress(seat.name())),
               countsFromMillis);
     }
+    roster = EarlierShares.begin(roster, before);
     publish(roster, node);
     List<String> names = added.stream().map(Member::name).toList();
     cluster.start(names);
     cluster.awaitFresh(names);
     long soonestMillis = millisAfter(NOTICE);
     List<Reporter> waiting = names.stream().map(roster::seatNamed).toList();
-    publish(roster.schedule(waiting, Math.max(wantedMillis, soonestMillis)), node);
+    Roster scheduled = roster.schedule(waiting, Math.max(wantedMillis, soonestMillis));
+    publish(EarlierShares.begin(scheduled, roster), node);
     if (wantedMillis <= soonestMillis) {
       awaitCounted(names);
     }
