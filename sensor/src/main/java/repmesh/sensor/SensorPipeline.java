@@ -87,7 +87,12 @@ public final class SensorPipeline {
     hasEarlierEntries = outlet.waiting() > 0;
     try (var follower =
         new NodeFollower(
-            node, secondLook, detectors.suspicions(), detectors.vouching(), detectors::spare)) {
+            node,
+            secondLook,
+            detectors.suspicions(),
+            detectors.vouching(),
+            detectors.endedBlocks(),
+            detectors::spare)) {
       outlet.holdForPolicy();
       policySource = follower;
       followPolicy();

@@ -68,7 +68,7 @@ class SensorPipelineTest {
         .isSubsetOf(
             "/v1/verdicts",
             "/v1/policy?unless=",
-            "/v1/events?states=block,watch,limit,early",
+            "/v1/events?states=block,local,paused,denied,watch,limit,early",
             "/v1/suspicions",
             "/v1/prefixes/198.18.7.0/24");
     assertThat(

@@ -42,12 +42,12 @@ final class DatagramFloods {
   private final Recent<FloodKey, Count> counts = new Recent<>(FloodKey.ROOM, Count::new, () -> {});
 
   /** Takes datagrams that are not known to be answered. */
-  @Nullable Detection weigh(Prefix suspect, Flow flow) {
+  @Nullable Detection weigh(Prefix suspect, Flow flow, long sinceMillis) {
     if (Ports.isTunnel(flow.port())) {
       return null;
     }
     var key = new FloodKey(suspect, flow.destination().hashCode());
-    Count count = counts.use(key, flow.atMillis());
+    Count count = counts.use(key, flow.atMillis(), sinceMillis);
     if (count.samples == 0
         || Math.abs(flow.atMillis() - count.sinceMillis) > FloodKey.WINDOW_MILLIS) {
       count.sinceMillis = flow.atMillis();

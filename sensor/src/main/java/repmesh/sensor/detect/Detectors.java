@@ -46,8 +46,9 @@ public final class Detectors {
   private final Guesses claimedGuesses =
       Guesses.claimed(overflow("password guessing may be missed"));
   private final ServerAnswers serverAnswers = new ServerAnswers();
+  private final EndedBlocks ends = new EndedBlocks();
   private final RecentReports told =
-      new RecentReports(RecentReports.CAPACITY, overflow("verdicts may be repeated early"));
+      new RecentReports(RecentReports.CAPACITY, ends, overflow("verdicts may be repeated early"));
   private final SecondLook secondLook = new SecondLook();
   private final Suspicions suspicions = new Suspicions();
   private final UncheckedSources unchecked = new UncheckedSources();
@@ -107,6 +108,10 @@ public final class Detectors {
 
   public SecondLook secondLook() {
     return secondLook;
+  }
+
+  public EndedBlocks endedBlocks() {
+    return ends;
   }
 
   public Suspicions suspicions() {
@@ -221,10 +226,23 @@ public final class Detectors {
       told.tell(benign);
       entries.add(benign.entry());
     }
-    Stream.concat(secondLook.release(nowMillis).stream(), vouching.release(nowMillis).stream())
+    Stream.concat(
+            secondLook.release(nowMillis, this::stillCounts).stream(),
+            vouching.release(nowMillis).stream())
         .filter(told::tell)
         .forEach(finding -> entries.add(entryOf(finding)));
     return entries;
+  }
+
+  /** A question can learn of a block's end before the events do, and then has no time for it. */
+  private boolean stillCounts(Detection trace) {
+    Prefix suspect = trace.entry().prefix();
+    return !ends.isBlocked(suspect) && trace.atMillis() >= ends.evidenceSinceMillis(suspect);
+  }
+
+  private long evidenceSinceMillis(Prefix suspect) {
+    long sinceMillis = ends.evidenceSinceMillis(suspect);
+    return isRereading ? Math.max(sinceMillis, ends.replaySinceMillis()) : sinceMillis;
   }
 
   private void weigh(Alert alert) {
@@ -247,20 +265,25 @@ public final class Detectors {
       return;
     }
     noteVisit(suspect, flow);
+    long sinceMillis = evidenceSinceMillis(suspect);
+    if (flow.atMillis() < sinceMillis) {
+      seeOld(flow);
+      return;
+    }
     if (flow.fate().isSession() && Guesses.looksLikeOne(flow) && !serverAnswers.excuses(flow)) {
       boolean isProven = flow.fate() == Fate.COMPLETED && isOurs(flow.destination());
-      note((isProven ? completedGuesses : claimedGuesses).weigh(suspect, flow));
+      note((isProven ? completedGuesses : claimedGuesses).weigh(suspect, flow, sinceMillis));
     } else if (flow.fate().gotThrough()) {
       serverAnswers.saw(flow);
       suspicions.conversed(suspect, flow.atMillis());
     }
     switch (flow.fate()) {
-      case REFUSED, ABORTED -> note(synFloods.weigh(suspect, flow));
+      case REFUSED, ABORTED -> note(synFloods.weigh(suspect, flow, sinceMillis));
       case CLAIMED, COMPLETED, PARTIAL, REPLY -> synFloods.sawSession(suspect, flow);
-      case UNANSWERED, ONE_WAY -> note(datagramFloods.weigh(suspect, flow));
+      case UNANSWERED, ONE_WAY -> note(datagramFloods.weigh(suspect, flow, sinceMillis));
       case ANSWERED -> {}
     }
-    note(scans.weigh(suspect, flow));
+    note(scans.weigh(suspect, flow, sinceMillis));
   }
 
   private void weigh(LoginCopy copy) {
@@ -271,9 +294,13 @@ public final class Detectors {
     }
     noteVisit(suspect, flow);
     noteCustomer(suspect, flow);
+    long sinceMillis = evidenceSinceMillis(suspect);
     // Proven guesses are counted apart, and the earlier records were not among them.
-    if (copy.isFirstCompleted() && isOurs(flow.destination()) && Guesses.looksLikeOne(flow)) {
-      note(completedGuesses.weigh(suspect, flow));
+    if (copy.isFirstCompleted()
+        && flow.atMillis() >= sinceMillis
+        && isOurs(flow.destination())
+        && Guesses.looksLikeOne(flow)) {
+      note(completedGuesses.weigh(suspect, flow, sinceMillis));
     }
   }
 
@@ -308,7 +335,9 @@ public final class Detectors {
   }
 
   private void note(@Nullable Detection finding) {
-    if (finding == null) {
+    if (finding == null
+        || (finding.entry().kind().isVerdict()
+            && finding.atMillis() < evidenceSinceMillis(finding.entry().prefix()))) {
       return;
     }
     boolean isAlarm = finding.strength() == Strength.ALARM;

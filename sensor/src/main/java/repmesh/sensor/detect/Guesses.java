@@ -71,8 +71,8 @@ final class Guesses {
         : payloadBytes >= LEAST_PLAIN_BYTES || flow.packets() >= DIALOGUE_PACKETS;
   }
 
-  Detection weigh(Prefix suspect, Flow flow) {
-    Tries tries = suspects.use(suspect, flow.atMillis());
+  Detection weigh(Prefix suspect, Flow flow, long sinceMillis) {
+    Tries tries = suspects.use(suspect, flow.atMillis(), sinceMillis);
     tries.add(0, flow.atMillis(), mostGuesses);
     int count = tries.countAt(flow.atMillis());
     Strength strength = count >= ALARM_GUESSES ? Strength.ALARM : whenWeak;

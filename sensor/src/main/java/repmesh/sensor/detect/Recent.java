@@ -26,6 +26,8 @@ final class Recent<K extends Salted, V extends Recent.Reusable> {
     /** Kept by the table. */
     long usedMillis;
 
+    long firstUsedMillis;
+
     /** Makes it as new. */
     abstract void reset();
   }
@@ -45,6 +47,11 @@ final class Recent<K extends Salted, V extends Recent.Reusable> {
 
   /** The key's value, which is as new if it had none. */
   V use(K key, long atMillis) {
+    return use(key, atMillis, Long.MIN_VALUE);
+  }
+
+  /** It is as new too if it holds anything from before {@code sinceMillis}. */
+  V use(K key, long atMillis, long sinceMillis) {
     long hash = key.hash(SALT);
     V value = regulars.getAndMoveToLast(hash);
     if (value == null) {
@@ -53,9 +60,15 @@ final class Recent<K extends Salted, V extends Recent.Reusable> {
         regulars.put(hash, value);
       } else {
         value = newcomers.size() + regulars.size() < capacity ? newValue.get() : evict(atMillis);
+        value.firstUsedMillis = atMillis;
         newcomers.put(hash, value);
       }
     }
+    if (value.firstUsedMillis < sinceMillis) {
+      value.reset();
+      value.firstUsedMillis = atMillis;
+    }
+    value.firstUsedMillis = Math.min(value.firstUsedMillis, atMillis);
     value.usedMillis = atMillis;
     return value;
   }

@@ -41,6 +41,7 @@ final class RecentReports {
 
   private final int capacity;
   private final Runnable overflowed;
+  private final EndedBlocks ends;
   private Allowlist sparedEarlier = new Allowlist(List.of());
 
   /** Their name, and since when they hold. It is saved among the times. */
@@ -55,7 +56,8 @@ final class RecentReports {
   private boolean hasReplayed;
 
   /** {@code overflowed} runs whenever something is forgotten before its renewal is due. */
-  RecentReports(int capacity, Runnable overflowed) {
+  RecentReports(int capacity, EndedBlocks ends, Runnable overflowed) {
+    this.ends = ends;
     this.capacity = capacity;
     this.overflowed = overflowed;
   }
@@ -65,11 +67,15 @@ final class RecentReports {
     return before == null
         || finding.entry().confidence() >= before.confidence() + LEAST_RISE
         || finding.atMillis() - before.atMillis() >= RENEWAL_MILLIS
-        || (reporter != null
-            && before.atMillis() < reporter.getValue()
-            && reporter.getValue() <= finding.atMillis())
+        || (reporter != null && liesBetween(before, reporter.getValue(), finding))
+        || (finding.entry().kind() == Kind.ATTACK
+            && liesBetween(before, ends.toldSinceMillis(finding.entry().prefix()), finding))
         // A record that is merely late is not as old as this, so a clock has been set back.
         || before.atMillis() - finding.atMillis() >= Tries.WINDOW_MILLIS;
+  }
+
+  private static boolean liesBetween(Said before, long millis, Detection finding) {
+    return before.atMillis() < millis && millis <= finding.atMillis();
   }
 
   boolean knows(Subject subject) {

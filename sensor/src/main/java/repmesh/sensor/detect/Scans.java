@@ -60,8 +60,8 @@ final class Scans {
     suspects = new Recent<>(Recent.PREFIXES, () -> new ScanEvidence(TRIES), overflowed);
   }
 
-  /** Takes any flow. */
-  @Nullable Detection weigh(Prefix suspect, Flow flow) {
+  /** Takes any flow. Tries from before {@code sinceMillis} no longer count. */
+  @Nullable Detection weigh(Prefix suspect, Flow flow, long sinceMillis) {
     if (isTooLargeForAProbe(flow)) {
       return null;
     }
@@ -72,15 +72,16 @@ final class Scans {
         yield null;
       }
 
-      case ABORTED -> tried(suspect, flow, target(flow));
-      case REFUSED -> isInUse(suspect, flow) ? null : tried(suspect, flow, target(flow));
+      case ABORTED -> tried(suspect, flow, target(flow), sinceMillis);
+      case REFUSED ->
+          isInUse(suspect, flow) ? null : tried(suspect, flow, target(flow), sinceMillis);
       case UNANSWERED ->
           Ports.expectsSilence(flow.port()) || isInUse(suspect, flow)
               ? null
               : flow.port() == PING
-                  ? ofUnknownFate(suspect, flow)
-                  : tried(suspect, flow, target(flow));
-      case ONE_WAY -> ofUnknownFate(suspect, flow);
+                  ? ofUnknownFate(suspect, flow, sinceMillis)
+                  : tried(suspect, flow, target(flow), sinceMillis);
+      case ONE_WAY -> ofUnknownFate(suspect, flow, sinceMillis);
     };
   }
 
@@ -133,7 +134,7 @@ final class Scans {
   }
 
   /** Datagrams that may have been answered count only in a pattern that no client has. */
-  private @Nullable Detection ofUnknownFate(Prefix suspect, Flow flow) {
+  private @Nullable Detection ofUnknownFate(Prefix suspect, Flow flow, long sinceMillis) {
     int port = flow.port();
     if (mayBeAnAnswer(flow)) {
       return null;
@@ -142,11 +143,11 @@ final class Scans {
       return null;
     }
     if (Ports.isAmplifier(port)) {
-      return tried(suspect, flow, target(flow));
+      return tried(suspect, flow, target(flow), sinceMillis);
     }
 
     boolean hostCounts = flow.destination().hashCode() % HOSTS_PER_TRY == 0;
-    return tried(suspect, flow, hostCounts ? target(flow) : port);
+    return tried(suspect, flow, hostCounts ? target(flow) : port, sinceMillis);
   }
 
   /** Now and then a busy server's client happens to have a service's port. */
@@ -162,10 +163,10 @@ final class Scans {
     return true;
   }
 
-  private @Nullable Detection tried(Prefix suspect, Flow flow, int itsTarget) {
+  private @Nullable Detection tried(Prefix suspect, Flow flow, int itsTarget, long sinceMillis) {
     // At such a port, all hosts together are one target.
     int target = Ports.isOftenClosed(flow.port()) ? flow.port() : itsTarget;
-    ScanEvidence evidence = suspects.use(suspect, flow.atMillis());
+    ScanEvidence evidence = suspects.use(suspect, flow.atMillis(), sinceMillis);
 
     if (flow.fate() == Fate.ABORTED) {
       gotThrough(suspect, evidence, flow, 1);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.function.Predicate;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedMap;
 import repmesh.core.table.SaltedSet;
@@ -83,13 +84,13 @@ public final class SecondLook {
     return !proven.unasked.isEmpty() || !spoofable.unasked.isEmpty();
   }
 
-  /** The traces of watched prefixes, as far as the budget goes. The rest wait. */
-  synchronized List<Detection> release(long nowMillis) {
+  /** The traces of watched prefixes, as far as the budget goes. The rest wait, if they count. */
+  synchronized List<Detection> release(long nowMillis, Predicate<Detection> stillCounts) {
     var released = new ArrayList<Detection>();
     for (Lane lane : lanes) {
       while (!lane.due.isEmpty()) {
         Detection trace = requireNonNull(lane.held.get(lane.due.getFirst()));
-        if (nowMillis - trace.atMillis() <= Tries.WINDOW_MILLIS) {
+        if (nowMillis - trace.atMillis() <= Tries.WINDOW_MILLIS && stillCounts.test(trace)) {
           if (!budget.take(nowMillis)) {
             return released;
           }

@@ -56,9 +56,9 @@ final class SynFloods {
   }
 
   /** Takes a flow that was refused or aborted. */
-  @Nullable Detection weigh(Prefix suspect, Flow flow) {
+  @Nullable Detection weigh(Prefix suspect, Flow flow, long sinceMillis) {
     var key = new FloodKey(suspect, Scans.target(flow));
-    Count count = counts.use(key, flow.atMillis());
+    Count count = counts.use(key, flow.atMillis(), sinceMillis);
     long ageMillis = flow.atMillis() - count.sinceMillis;
     if (ageMillis > FloodKey.WINDOW_MILLIS) {
       count.sinceMillis = flow.atMillis();

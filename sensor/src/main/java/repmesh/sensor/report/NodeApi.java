@@ -56,6 +56,15 @@ public record NodeApi(URI url, String token, HttpClient http) {
     }
   }
 
+  /** A number in a JSON object, or 0 if the body is anything else. */
+  static double number(String body, String name) {
+    try {
+      return JsonMapper.shared().readTree(body).path(name).asDouble(0);
+    } catch (JacksonException _) {
+      return 0;
+    }
+  }
+
   /** A text field of a JSON object, or "" if the body is anything else. */
   static String field(String body, String name) {
     try {

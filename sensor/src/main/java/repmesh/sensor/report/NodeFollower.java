@@ -10,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +19,12 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.entry.Prefix;
+import repmesh.sensor.detect.EndedBlocks;
+import repmesh.sensor.detect.EndedBlocks.Level;
 import repmesh.sensor.detect.SecondLook;
 import repmesh.sensor.detect.Suspicions;
 import repmesh.sensor.detect.Vouching;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Learns from the node what the mesh suspects, and tells it what the sensor does, on threads of its
@@ -48,6 +52,12 @@ public final class NodeFollower implements AutoCloseable {
   /** The states of a watched prefix, short of a block on the node's own evidence or a quorum's. */
   private static final List<String> WATCHED = List.of("watch", "limit", "early");
 
+  /** With those of {@link #WATCHED}, the states that it follows. A deny can hide a block. */
+  private static final String BLOCKED = "block,local,paused,denied";
+
+  /** The least share of clears that can have lifted a block. */
+  private static final double QUORUM = 0.2;
+
   private interface Step {
     void run() throws IOException, InterruptedException;
   }
@@ -55,6 +65,8 @@ public final class NodeFollower implements AutoCloseable {
   private final NodeApi node;
   private final @Nullable SecondLook secondLook;
   private final Vouching vouching;
+  private final EndedBlocks ends;
+  private final long begunMillis = System.currentTimeMillis();
   private final PolicyPartners policy;
   private final List<Thread> threads = new ArrayList<>();
   private String lastEventId = FROM_SCRATCH;
@@ -70,12 +82,14 @@ public final class NodeFollower implements AutoCloseable {
       @Nullable SecondLook secondLook,
       Suspicions suspicions,
       Vouching vouching,
+      EndedBlocks ends,
       Consumer<List<Prefix>> allowedByPolicy)
       throws InterruptedException {
     this.node = node;
     this.secondLook = secondLook;
     this.vouching = vouching;
-    policy = new PolicyPartners(node, allowedByPolicy);
+    this.ends = ends;
+    policy = new PolicyPartners(node, allowedByPolicy, this::recallLifts);
     var _ = succeeds(policy::poll);
     threads.add(repeat(policy::poll, BETWEEN_POLICIES));
     threads.add(repeat(this::listen, AFTER_FAILURE));
@@ -126,10 +140,20 @@ public final class NodeFollower implements AutoCloseable {
 
   private void listen() throws IOException, InterruptedException {
     HttpRequest request =
-        node.request("/v1/events?states=block," + String.join(",", WATCHED))
+        node.request("/v1/events?states=" + BLOCKED + "," + String.join(",", WATCHED))
             .header("Last-Event-ID", lastEventId)
             .build();
-    InputStream body = node.http().send(request, BodyHandlers.ofInputStream()).body();
+    HttpResponse<InputStream> response = node.http().send(request, BodyHandlers.ofInputStream());
+    InputStream body = response.body();
+    // Negative if the stream goes on from the last event.
+    long toResend = -1;
+    if (response.headers().allValues("Last-Event-ID").contains(FROM_SCRATCH)) {
+      toResend = response.headers().firstValueAsLong("Resent-Events").orElse(0);
+      ends.beginResend();
+    }
+    if (toResend == 0) {
+      ends.endResend(System.currentTimeMillis());
+    }
     heardNanos = System.nanoTime();
     events = body;
     try (var lines = new BufferedReader(new InputStreamReader(body, UTF_8))) {
@@ -141,6 +165,9 @@ public final class NodeFollower implements AutoCloseable {
         } else if (line.startsWith(DATA)) {
           hear(line.substring(DATA.length()));
           lastEventId = id;
+          if (--toResend == 0) {
+            ends.endResend(System.currentTimeMillis());
+          }
         }
       }
     }
@@ -155,13 +182,37 @@ public final class NodeFollower implements AutoCloseable {
 
   private void hear(String event) {
     String state = NodeApi.field(event, "state");
+    Prefix prefix = Prefix.parseAnyLength(NodeApi.field(event, "prefix"));
+    ends.heard(prefix, levelOf(state), System.currentTimeMillis());
     if (state.equals("block")) {
-      vouching.blocked(Prefix.parse(NodeApi.field(event, "prefix")));
+      vouching.blocked(prefix);
     } else if (WATCHED.contains(state)) {
-      Prefix prefix = Prefix.parse(NodeApi.field(event, "prefix"));
       vouching.accused(prefix);
       if (secondLook != null) {
         secondLook.watched(prefix);
+      }
+    }
+  }
+
+  private static Level levelOf(String state) {
+    return switch (state) {
+      case "block", "denied" -> Level.BLOCKED;
+      case "local", "paused" -> Level.LOCAL;
+      case "early" -> Level.EARLY;
+      default -> Level.FREE;
+    };
+  }
+
+  /** The log is read again at a start, and no event tells what was lifted before that. */
+  private void recallLifts(JsonNode interventions) {
+    for (JsonNode entry : interventions) {
+      if (entry.required("kind").asString().equals("lift")) {
+        long atMillis = Instant.parse(entry.required("since").asString()).toEpochMilli();
+        if (atMillis <= begunMillis && entry.has("prefix")) {
+          ends.lifted(Prefix.parseAnyLength(entry.required("prefix").asString()), atMillis);
+        } else if (atMillis <= begunMillis) {
+          ends.liftedAll(atMillis);
+        }
       }
     }
   }
@@ -191,6 +242,9 @@ public final class NodeFollower implements AutoCloseable {
     HttpResponse<String> answer = node.send(node.request("/v1/prefixes/" + prefix).build());
     if (answer.statusCode() != 200 && answer.statusCode() != 400) {
       throw new IOException("the node answered " + answer.statusCode());
+    }
+    if (NodeApi.number(answer.body(), "clear") >= QUORUM) {
+      ends.lifted(prefix, begunMillis);
     }
     asker.answered(prefix, WATCHED.contains(NodeApi.field(answer.body(), "state")));
   }

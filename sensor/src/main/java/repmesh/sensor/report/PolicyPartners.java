@@ -26,6 +26,7 @@ final class PolicyPartners {
 
   private final NodeApi node;
   private final Consumer<List<Prefix>> changed;
+  private final Consumer<JsonNode> interventions;
   private String tag = "";
   private boolean isFromStaleNode;
   private Duration patience = FIRST_PATIENCE;
@@ -35,7 +36,8 @@ final class PolicyPartners {
   private volatile long answeredNanos;
   private volatile boolean wasAnswered;
 
-  PolicyPartners(NodeApi node, Consumer<List<Prefix>> changed) {
+  PolicyPartners(NodeApi node, Consumer<List<Prefix>> changed, Consumer<JsonNode> interventions) {
+    this.interventions = interventions;
     this.node = node;
     this.changed = changed;
   }
@@ -93,6 +95,7 @@ final class PolicyPartners {
           networks = List.copyOf(both);
         }
         endMillis = endsIn(policy.required("entries"));
+        interventions.accept(policy.path("interventions"));
         changed.accept(networks);
         allowed = networks;
         tag = policy.required("tag").asString();

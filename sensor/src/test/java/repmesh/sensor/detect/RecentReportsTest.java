@@ -12,7 +12,7 @@ class RecentReportsTest {
 
   @Test
   void aSecondRouterThatExportsLateRepeatsNoVerdict() {
-    var told = new RecentReports(10, () -> {});
+    var told = new RecentReports(10, new EndedBlocks(), () -> {});
     for (int i = 0; i < 6; i++) {
       long atMillis = NOW - i % 2 * 400_000L;
       var finding = Detection.attack(Prefix.v4(0, 24), Category.SCAN, 70, Strength.ALARM, atMillis);
@@ -22,7 +22,7 @@ class RecentReportsTest {
 
   @Test
   void anAttackThatGoesOnIsToldOnceMoreWhenTheNodeHasANewKey() {
-    var told = new RecentReports(10, () -> {});
+    var told = new RecentReports(10, new EndedBlocks(), () -> {});
     told.reportAs("old", NOW);
     assertThat(told.tell(scanAt(NOW))).isTrue();
     told.reportAs("", NOW + 1_000);
@@ -38,10 +38,10 @@ class RecentReportsTest {
 
   @Test
   void alsoIfTheKeyChangedWhileTheSensorWasDown() {
-    var first = new RecentReports(10, () -> {});
+    var first = new RecentReports(10, new EndedBlocks(), () -> {});
     first.reportAs("old", NOW);
     first.tell(scanAt(NOW));
-    var second = new RecentReports(10, () -> {});
+    var second = new RecentReports(10, new EndedBlocks(), () -> {});
     second.recall(first.times(NOW));
 
     second.reportAs("new", NOW + 3_000);
@@ -56,9 +56,9 @@ class RecentReportsTest {
 
   @Test
   void whatEarlierRunsSaidAndWhatThisOneSaysShareOneBound() {
-    var last = new RecentReports(100_000, () -> {});
+    var last = new RecentReports(100_000, new EndedBlocks(), () -> {});
     for (int run = 0; run < 3; run++) {
-      var next = new RecentReports(100_000, () -> {});
+      var next = new RecentReports(100_000, new EndedBlocks(), () -> {});
       next.recall(last.times(NOW));
       for (int i = 0; i < 80_000; i++) {
         Prefix prefix = Prefix.v4((run * 80_000 + i) << 8, 24);

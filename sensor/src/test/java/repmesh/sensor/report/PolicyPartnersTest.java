@@ -9,7 +9,7 @@ class PolicyPartnersTest {
   @Test
   void aStaleNodeCanAddAnAllowButOnlyAFreshOneEndsIt() throws Exception {
     try (var node = new StandInNode()) {
-      var partners = new PolicyPartners(node.api(), _ -> {});
+      var partners = new PolicyPartners(node.api(), _ -> {}, _ -> {});
       node.answerPolicyWith(200, "198.51.100.0/24");
       partners.poll();
       node.setStale(true);

@@ -1,0 +1,189 @@
+package repmesh.sensor.report;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.log.entry.Category;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Prefix;
+import repmesh.sensor.detect.Detectors;
+import repmesh.sensor.detect.Networks;
+import repmesh.sensor.read.Alert;
+import repmesh.sensor.read.Flow;
+import repmesh.sensor.read.Sighting;
+
+/** The detectors, with a follower of a stand-in for a node. */
+class EndedBlocksTest {
+  private static final Prefix SOURCE = Prefix.parse("198.51.100.7/32");
+  private static final Prefix SERVER = Prefix.parse("203.0.113.5/32");
+
+  private final long beforeMillis = System.currentTimeMillis() - 30_000;
+  private final Detectors detectors = new Detectors(Networks.usual());
+  private final HttpServer node;
+
+  /** For each request for events: a mark if it is a resend, and then the prefix's states. */
+  private final Queue<List<String>> streams = new ConcurrentLinkedQueue<>();
+
+  private final AtomicInteger emptyStreams = new AtomicInteger();
+  private volatile String interventions = "";
+  private volatile String decision = "{'state':'block'}";
+  private int port;
+
+  EndedBlocksTest() throws IOException {
+    node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext("/", it -> answer(it, decision));
+    node.createContext(
+        "/v1/policy",
+        it -> answer(it, "{'tag':'','entries':[],'interventions':[" + interventions + "]}"));
+    node.createContext("/v1/events", this::stream);
+    node.start();
+  }
+
+  @AfterEach
+  void stop() {
+    node.stop(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"block", "local", "paused"})
+  void theEndOfABlockWakesNoEvidenceFromBeforeIt(String state) throws InterruptedException {
+    assertThat(fail(18, beforeMillis, detectors::see)).isEmpty();
+    follow(List.of(state, "watch"));
+    assertThat(detectors.answerTheMesh(now())).isEmpty();
+
+    assertThat(fail(25, beforeMillis, detectors::see)).as("late records").isEmpty();
+    assertThat(fail(19, now(), detectors::see)).isEmpty();
+    assertThat(fail(1, now(), detectors::see)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"block watch", "block none", "block local", "early watch"})
+  void anAttackThatGoesOnAfterItIsToldAgainOnce(String states) throws InterruptedException {
+    assertThat(alert(beforeMillis)).hasSize(1);
+    follow(List.of(states.split(" ", -1)));
+    assertThat(alert(now())).hasSize(1);
+    assertThat(alert(now())).isEmpty();
+  }
+
+  @Test
+  void soItIsIfTheBlockEndedWhileTheNodeRestarted() throws InterruptedException {
+    assertThat(alert(beforeMillis)).hasSize(1);
+    streams.add(List.of("block"));
+    follow(List.of("resend"));
+    assertThat(alert(now())).hasSize(1);
+  }
+
+  @Test
+  void aBlockThatOutlastsTheRestartHasNotEnded() throws InterruptedException {
+    assertThat(alert(beforeMillis)).hasSize(1);
+    streams.add(List.of("watch", "local", "block"));
+    follow(List.of("resend", "block"));
+    assertThat(alert(now())).isEmpty();
+  }
+
+  @Test
+  void liarsWhoBeginAndEndWatchesAndEarlyBlocksTakeNoEvidenceAway() throws InterruptedException {
+    assertThat(fail(10, beforeMillis, detectors::see)).isEmpty();
+    follow(List.of("watch", "none", "early", "watch"));
+    assertThat(fail(10, now(), detectors::see)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "'prefix':'198.51.100.0/24',"})
+  void aLiftFromBeforeTheSensorsStartHoldsToo(String prefix) throws InterruptedException {
+    interventions =
+        "{%s'kind':'lift','since':'%s'}"
+            .formatted(prefix, Instant.ofEpochMilli(beforeMillis + 10_000));
+    assertThat(alert(beforeMillis)).hasSize(1);
+    follow(List.of("watch"));
+    fail(18, beforeMillis, detectors::seeAgain);
+    detectors.secondLook().watched(SOURCE.widenedTo(24));
+    assertThat(detectors.answerTheMesh(now())).isEmpty();
+    assertThat(alert(now())).hasSize(1);
+  }
+
+  @Test
+  void soDoesAQuorumOfClears() throws InterruptedException {
+    decision = "{'state':'watch','clear':0.4}";
+    fail(18, beforeMillis, detectors::seeAgain);
+    follow(List.of());
+    assertThat(detectors.answerTheMesh(now())).isEmpty();
+  }
+
+  /** Until the follower has heard all, which shows when it asks for more. */
+  private void follow(List<String> last) throws InterruptedException {
+    streams.add(last);
+    URI address = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
+    try (var _ =
+        new NodeFollower(
+            new NodeApi(address, "token", NodeApi.plainHttp()),
+            detectors.secondLook(),
+            detectors.suspicions(),
+            detectors.vouching(),
+            detectors.endedBlocks(),
+            _ -> {})) {
+      await()
+          .atMost(Duration.ofSeconds(60))
+          .until(() -> emptyStreams.get() > 0 && !detectors.secondLook().hasQuestions());
+    }
+  }
+
+  private void stream(HttpExchange exchange) throws IOException {
+    List<String> states = streams.poll();
+    var text = new StringBuilder();
+    if (states == null) {
+      emptyStreams.incrementAndGet();
+    } else {
+      if (states.contains("resend")) {
+        exchange.getResponseHeaders().add("Last-Event-ID", "0");
+        exchange.getResponseHeaders().add("Resent-Events", String.valueOf(states.size() - 1));
+      }
+      states.stream()
+          .filter(state -> !state.equals("resend"))
+          .map("id: a-1\ndata: {'prefix':'198.51.100.0/24','state':'%s'}\n\n"::formatted)
+          .forEach(text::append);
+    }
+    answer(exchange, text.toString());
+  }
+
+  private static void answer(HttpExchange exchange, String body) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(200, 0);
+      exchange.getResponseBody().write(body.replace('\'', '"').getBytes(UTF_8));
+    }
+  }
+
+  private List<Entry> fail(int tries, long atMillis, Consumer<Sighting> sensor) {
+    for (int i = 0; i < tries; i++) {
+      sensor.accept(new Flow(atMillis, SOURCE, SERVER, 200 + port++, Flow.Fate.REFUSED, 1, 44, 0));
+    }
+    return detectors.conclude();
+  }
+
+  private List<Entry> alert(long atMillis) {
+    detectors.see(new Alert(atMillis, SOURCE, SERVER, Category.EXPLOIT, 90));
+    return detectors.conclude();
+  }
+
+  private static long now() {
+    return System.currentTimeMillis();
+  }
+}
