@@ -3,6 +3,7 @@ package repmesh.node.config;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.attribute.PosixFilePermission.OTHERS_READ;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,8 +11,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.roster.Key;
@@ -22,6 +25,9 @@ import repmesh.core.roster.Key;
  * earlier value to fall back on, since damage must read as no record at all.
  */
 public final class SideFile implements SideStorage {
+  private static final Set<PosixFilePermission> CLOSED =
+      PosixFilePermissions.fromString("rw-r-----");
+
   private static final int SECTOR_BYTES = 512;
   private static final int LENGTH_AT = Integer.BYTES;
   private static final int VALUE_AT = 2 * Integer.BYTES;
@@ -90,12 +96,12 @@ public final class SideFile implements SideStorage {
     }
   }
 
-  /** Syncs what is there first. Whoever made the key may own the file, and it is then replaced. */
+  /** Syncs what is there first. One that the key's maker owns, or anyone may read, is replaced. */
   @Override
   public FileChannel open() {
     requireWritable();
     try {
-      if (!Files.isWritable(file)) {
+      if (!Files.isWritable(file) || Files.getPosixFilePermissions(file).contains(OTHERS_READ)) {
         replaceWith(
             Files.exists(file)
                 ? ByteBuffer.wrap(Files.readAllBytes(file))
@@ -177,7 +183,8 @@ public final class SideFile implements SideStorage {
   void createForNewKey() {
     try {
       if (Files.notExists(file)) {
-        replaceWith(framed(new byte[0]));
+        // It says nothing yet, and the node may run as another user than the key's maker.
+        replaceWith(framed(new byte[0]), PosixFilePermissions.fromString("rw-r--r--"));
       }
     } catch (IOException e) {
       throw TextFile.failure("write", file, e);
@@ -190,15 +197,18 @@ public final class SideFile implements SideStorage {
   }
 
   private void replaceWith(ByteBuffer bytes) throws IOException {
+    replaceWith(bytes, CLOSED);
+  }
+
+  private void replaceWith(ByteBuffer bytes, Set<PosixFilePermission> mode) throws IOException {
     Files.createDirectories(folder);
     Path next = file.resolveSibling(file.getFileName() + ".new");
     Files.deleteIfExists(next);
     try (var channel = FileChannel.open(next, CREATE_NEW, WRITE)) {
+      Files.setPosixFilePermissions(next, mode);
       writeAll(channel, bytes);
       channel.force(false);
     }
-    // It is no secret, and the node may run as another user than the key's maker.
-    Files.setPosixFilePermissions(next, PosixFilePermissions.fromString("rw-r--r--"));
     Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
     syncFolder(folder);
     syncFolder(folder.resolveSibling("."));

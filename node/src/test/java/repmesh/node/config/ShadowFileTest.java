@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,17 @@ class ShadowFileTest {
       assertThat(tail().read()).isEqualTo(value);
     }
     assertThat(Files.size(file())).isLessThan(70_000);
+  }
+
+  @Test
+  void otherUsersCanReadANewKeysTailButNothingThatANodeSaves() throws IOException {
+    KeyFile.write(folder.resolve("key"), key);
+    assertThat(Files.getPosixFilePermissions(file())).contains(PosixFilePermission.OTHERS_READ);
+
+    save(new byte[] {1});
+
+    assertThat(Files.getPosixFilePermissions(file()))
+        .doesNotContain(PosixFilePermission.OTHERS_READ);
   }
 
   @Test
