@@ -35,6 +35,7 @@ import repmesh.cli.operate.SizingCommand;
 import repmesh.cli.operate.StatusCommand;
 import repmesh.cli.operate.VerifyCommand;
 import repmesh.cli.operate.WhyCommand;
+import repmesh.cli.print.Result;
 import repmesh.node.monitor.Release;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -176,7 +177,8 @@ public final class Main {
     }
     String message = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
     command.getErr().println("repmesh: " + message);
-    if (command.getParseResult().hasMatchedOption("--json")) {
+    if (command.getParseResult().hasMatchedOption("--json")
+        && !(failure instanceof Result.InTheObject)) {
       command.getOut().println(JsonMapper.shared().writeValueAsString(Map.of("error", message)));
     }
     // Shows where an error came from. Off, since a user should never see a stack trace. Set it for

@@ -42,9 +42,11 @@ class LogCommandTest {
 
       Run json = repmesh("log", "liar", "--all", "--json", "--api", api, "--token", "token");
       assertThat(json.out().lines().map(JsonMapper.shared()::readTree))
-          .satisfiesExactly(
-              entries -> assertThat(entries.get("incomplete").asBoolean()).isTrue(),
-              last -> assertThat(last.get("error").asString()).contains("holds entry 2"));
+          .singleElement()
+          .satisfies(
+              only -> assertThat(only.get("entries")).hasSize(1),
+              only -> assertThat(only.get("incomplete").asBoolean()).isTrue(),
+              only -> assertThat(only.get("error").asString()).contains("holds entry 2"));
     } finally {
       node.stop(0);
     }

@@ -25,6 +25,7 @@ import repmesh.cli.print.Show;
 import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.RosterFile;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** {@code repmesh log}: what a reporter has said. Entries are printed as they come. */
@@ -179,10 +180,9 @@ public final class LogCommand implements Callable<Integer> {
         entries = read(id, first + shown, most - shown);
       }
     } catch (IOException | RuntimeException failure) {
-      end(false, out);
-      throw failure;
+      throw endIn(failure, out);
     }
-    end(true, out);
+    end("", out);
   }
 
   /** A name stands for all of its seat's keys, oldest first. */
@@ -239,10 +239,9 @@ public final class LogCommand implements Callable<Integer> {
             "entries may be missing: no holder in reach has every page of that time. Look in the archives, or try again");
       }
     } catch (IOException | RuntimeException failure) {
-      end(false, out);
-      throw failure;
+      throw endIn(failure, out);
     }
-    end(true, out);
+    end("", out);
     if (seen > most || found.has("resume") || logs.hasNext()) {
       command.commandLine().getErr().println("There may be more; --all shows them.");
     }
@@ -258,9 +257,19 @@ public final class LogCommand implements Callable<Integer> {
     return result.isJson() ? (index == 0 ? "" : ",") + entry : row(entry);
   }
 
-  private void end(boolean isComplete, PrintWriter out) {
+  /** The object has begun, so the error goes into it. */
+  private IOException endIn(Exception failure, PrintWriter out) {
+    var told = new Result.InTheObject(failure);
+    end(
+        ",\"incomplete\":true,\"error\":"
+            + JsonMapper.shared().writeValueAsString(told.getMessage()),
+        out);
+    return told;
+  }
+
+  private void end(String moreFields, PrintWriter out) {
     if (result.isJson()) {
-      out.println("]" + expiredField + (isComplete ? "}" : ",\"incomplete\":true}"));
+      out.println("]" + expiredField + moreFields + "}");
     }
     out.flush();
   }

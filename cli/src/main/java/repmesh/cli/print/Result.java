@@ -1,5 +1,8 @@
 package repmesh.cli.print;
 
+import java.io.IOException;
+import java.io.Serial;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -17,6 +20,15 @@ public final class Result {
   // measured; no journal entry.
   @Option(names = "--json", description = "Print the result as one JSON object.")
   private boolean json;
+
+  /** A failure that the command's JSON object tells of already. */
+  public static final class InTheObject extends IOException {
+    @Serial private static final long serialVersionUID = 1;
+
+    public InTheObject(Exception cause) {
+      super(Objects.requireNonNullElse(cause.getMessage(), cause.toString()), cause);
+    }
+  }
 
   public boolean isJson() {
     return json;
