@@ -315,6 +315,8 @@ tests:
       - {series: 'repmesh_blocks_begun_total{job="repmesh", instance="a"}', values: 0+500x400}
       - {series: 'repmesh_state{job="repmesh", instance="a", state="fresh"}', values: 1x400}
     alert_rule_test:
+      - {alertname: RepmeshBlockSurge, eval_time: 10m}
+      - {alertname: RepmeshBlockSurge, eval_time: 40m}
       - {alertname: RepmeshBlockSurge, eval_time: 390m}
 
   - name: a pause and a promotion are told while they last

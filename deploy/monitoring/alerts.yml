@@ -195,7 +195,8 @@ groups:
         annotations:
           summary: "More seats share a mistake than can be liars. Look for spoofed traffic or a faulty rule."
 
-      # Over 200 in 5 minutes, and 5 times what the 6 hours before brought in as long.
+      # Over 200 in 5 minutes, and 5 times what the 6 hours before brought in as long. A rate over
+      # 6 hours would count those without samples as idle.
       - alert: RepmeshBlockSurge
         expr: |
           quantile by (job) (0.5,
@@ -203,7 +204,8 @@ groups:
               (increase(repmesh_blocks_begun_total[5m]) > bool 200)
               * (
                 increase(repmesh_blocks_begun_total[5m]) > bool (
-                  5 * 300 * rate(repmesh_blocks_begun_total[6h] offset 5m) or 0 * repmesh_blocks_begun_total
+                  5 * avg_over_time(increase(repmesh_blocks_begun_total[5m])[6h:1m] offset 5m)
+                  or 0 * repmesh_blocks_begun_total
                 )
               )
             ) and ignoring (state) repmesh:counted_view
