@@ -167,19 +167,17 @@ final class Enforcer {
 
   /** {@code added} are the networks that the operator has just put on it. */
   void allow(Allowlist allowlist, List<Prefix> added) {
-    mailbox.send(() -> {
-      selection.allow(allowlist);
-      reconciler.allowed(allowlist.isEmpty(), added);
-    });
+    mailbox.allow(allowlist, () -> reconciler.allowed(allowlist.isEmpty(), added));
   }
 
   /** {@code added} are new to this run, but may have been signed long ago. */
   void allowByPolicy(Allowlist allowlist, List<Prefix> added) {
-    mailbox.send(() -> {
-      selection.allow(allowlist);
-      reconciler.allowed(allowlist.isEmpty(), List.of());
-      reconciler.allowedByPolicy(added, sure, Uptime.millis());
-    });
+    mailbox.allow(
+        allowlist,
+        () -> {
+          reconciler.allowed(allowlist.isEmpty(), List.of());
+          reconciler.allowedByPolicy(added, sure, Uptime.millis());
+        });
   }
 
   /** Why an allowed network may still be dropped, or null. */
@@ -235,6 +233,9 @@ final class Enforcer {
             mailbox.take(Math.min(dueMillis - Uptime.millis(), LONGEST_SLEEP_MILLIS));
         busySinceMillis = Uptime.millis();
         mail.moves().forEach((prefix, move) -> decide(prefix, move.to()));
+        if (mail.allowlist() != null) {
+          selection.allow(mail.allowlist());
+        }
         mail.errands().forEach(Runnable::run);
         dueMillis = work(Uptime.millis());
         busySinceMillis = IDLE;

@@ -122,6 +122,14 @@ final class KeptAllowlist {
     firstRead = Objects.requireNonNullElse(firstRead, lastGood);
   }
 
+  /** For a file that is being written. Its last line may be half there, and more may follow. */
+  void readIfOnlyGrown() {
+    List<Allowed> all = file.read();
+    if (all.size() > lastGood.size() + 1 && all.subList(0, lastGood.size()).equals(lastGood)) {
+      lastGood = List.copyOf(all.subList(0, all.size() - 1));
+    }
+  }
+
   void change(List<Prefix> removed, List<Allowed> added) {
     read();
     file.change(removed, added);
@@ -151,7 +159,9 @@ final class KeptAllowlist {
     isDataCurrent = false;
     if (isInData()) {
       next.write(inData);
-      past.add(file.path(), lastGood, inData);
+      if (Files.exists(file.path())) {
+        past.add(file.path(), lastGood, inData);
+      }
     }
     isDataCurrent = true;
   }

@@ -63,6 +63,7 @@ public final class LiveAllowlist {
   private String seenVersion;
   private @Nullable Object readFolder;
   private long looks;
+  private boolean wasBeingWritten;
   private volatile List<Allowed> entries;
   private volatile @Nullable String saveProblem;
   private volatile Future<?> overdueSave = CompletableFuture.completedFuture(true);
@@ -237,6 +238,10 @@ public final class LiveAllowlist {
     String version = kept.file().version();
     boolean settled = version.equals(seenVersion);
     seenVersion = version;
+    if (!settled && wasBeingWritten && problem == null) {
+      readWhatIsAppended();
+    }
+    wasBeingWritten = !settled;
     if (settled && (!version.equals(readVersion) || problem != null)) {
       readVersion = version;
       read();
@@ -248,6 +253,15 @@ public final class LiveAllowlist {
     boolean isDue = saveProblem == null ? !kept.isCopied() : ++looks % LOOKS_PER_SAVE == 0;
     if (isDue && problem == null) {
       save();
+    }
+  }
+
+  private void readWhatIsAppended() {
+    try {
+      kept.readIfOnlyGrown();
+      publish();
+    } catch (ConfigException _) {
+      // Half a line is no fault of the file's. The read that follows the last write tells.
     }
   }
 

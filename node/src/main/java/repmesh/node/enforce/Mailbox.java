@@ -5,6 +5,8 @@ import static repmesh.node.crypto.NodeSalt.SALT;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.decision.state.Allowlist;
 import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedMap;
@@ -16,12 +18,17 @@ import repmesh.core.table.SaltedMap;
 final class Mailbox {
   private Map<Prefix, Move> moves = new SaltedMap<>(SALT);
   private List<Runnable> errands = new ArrayList<>();
+  private @Nullable Allowlist allowlist;
   private boolean closed;
 
   record Move(State from, State to) {}
 
-  /** The moves are to be made first, so an errand sees every change that came before it. */
-  record Mail(Map<Prefix, Move> moves, List<Runnable> errands, boolean last) {}
+  /** The errands come last, so each sees every change that came before it. */
+  record Mail(
+      Map<Prefix, Move> moves,
+      @Nullable Allowlist allowlist,
+      List<Runnable> errands,
+      boolean last) {}
 
   synchronized void changed(Prefix prefix, State from, State to) {
     moves.merge(
@@ -37,6 +44,12 @@ final class Mailbox {
     notifyAll();
   }
 
+  /** Only the newest is delivered, since each costs a look at every block. */
+  synchronized void allow(Allowlist next, Runnable errand) {
+    allowlist = next;
+    send(errand);
+  }
+
   synchronized void close() {
     closed = true;
     notifyAll();
@@ -48,7 +61,8 @@ final class Mailbox {
     if (moves.isEmpty() && errands.isEmpty() && !closed && patienceMillis > 0) {
       wait(patienceMillis);
     }
-    var mail = new Mail(moves, errands, closed);
+    var mail = new Mail(moves, allowlist, errands, closed);
+    allowlist = null;
     moves = new SaltedMap<>(SALT);
     errands = new ArrayList<>();
     return mail;

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -56,6 +57,32 @@ final class LiveAllowlistTest {
     assertThat(allowlist.remove(PARTNER).join()).isTrue();
     assertThat(allowlist.remove(OWN).join()).isFalse();
     assertThat(Files.readString(file())).isEqualTo("# ours\n10.0.0.0/8 # office\n\n#98.51.100.7\n");
+  }
+
+  @Test
+  void aFileThatIsAppendedToWithoutPauseIsRead() {
+    open();
+    var lines = new AtomicInteger();
+    soon(() -> {
+      String line = lines.getAndIncrement() == 0 ? "198.51.100.7" : "2001:db8::" + lines;
+      Files.writeString(file(), line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+      assertThat(applied.get()).contains(PARTNER);
+    });
+  }
+
+  @Test
+  void anEmptyListIsCopiedAfterAWipe() throws IOException {
+    LiveAllowlist before = open();
+    before.add(PARTNER, "").join();
+    before.remove(PARTNER).join();
+    before.close();
+    wipe();
+
+    var kept = new KeptAllowlist(file(), keyFolder.resolve("allowlist"), folder);
+    kept.read();
+    kept.copy();
+
+    assertThat(kept.isCopied()).isTrue();
   }
 
   @Test

@@ -33,6 +33,9 @@ public final class CidrList implements Device {
 
   private static final long LEAST_REST_MILLIS = 100;
 
+  /** A change waits for the reload that is under way, the rest, and its own reload. */
+  private static final long MOST_REST_MILLIS = 1_000;
+
   /** The file that a full disk has just replaced is overwritten next, and may have a reader. */
   private static final long FULL_DISK_REST_MILLIS = 1_000;
 
@@ -148,7 +151,10 @@ public final class CidrList implements Device {
       }
       dirty = shortage != null;
       long tookMillis = Uptime.millis() - startMillis;
-      writeAtMillis = nowMillis + Math.max(restMillis, (1 + REST_PER_WORK) * tookMillis);
+      writeAtMillis =
+          nowMillis
+              + Math.max(
+                  restMillis, tookMillis + Math.min(REST_PER_WORK * tookMillis, MOST_REST_MILLIS));
     }
     return dirty ? writeAtMillis : Long.MAX_VALUE;
   }

@@ -48,6 +48,20 @@ final class CidrListTest {
   }
 
   @Test
+  void aSlowReloadEarnsASecondOfRestAtMost() throws IOException {
+    var reload = List.of("sleep", "0.5");
+    var list = new CidrList(new Enforcing.ToList(folder.resolve("list"), "{}", reload));
+    list.open(0);
+    long startMillis = Uptime.millis();
+    list.tend(0);
+    long tookMillis = Uptime.millis() - startMillis;
+
+    list.change(List.of(A), List.of(), 1);
+
+    assertThat(list.tend(1)).isBetween(500L, tookMillis + 1_000);
+  }
+
+  @Test
   void onAFullDiskLinesStillGoAndNewOnesWaitForRoom() throws Exception {
     assumeTrue(run("mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", "" + folder), "not root");
     try {
