@@ -2,14 +2,14 @@
 """400,000 prefixes are blocked. An operator's script frees 150 partners, one POST /v1/allowlist after the other. Each answer is `allowed`.
 Then a new attacker is blocked. Right: the last partner passes, and the attacker is dropped, within 10 s (43, 63, 5). control: 4,000 blocks."""
 import sys; sys.dont_write_bytecode = True
-from kit import *
+from kit import CONTROL, NFTABLES, Outside, many, mesh, need, now, run, say, time, within
 
 COUNT = 4000 if CONTROL else 400000
 
 
 def main():
     with mesh(4, edge=NFTABLES) as m:
-        edge, outside, prefixes, faults = m.nodes[0], Outside(), many(COUNT), []
+        edge, outside, prefixes = m.nodes[0], Outside(), many(COUNT)
         for i in range(0, COUNT, 4000):
             m.nodes[3].say("attack", prefixes[i:i + 4000], 0.94)
             time.sleep(0.3)

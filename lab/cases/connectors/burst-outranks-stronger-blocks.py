@@ -2,7 +2,7 @@
 """nftables has cap = 1000. An attacker is blocked at 22% support, which rises to 61%. Then 400,000 prefixes are blocked in 60 s, at 23%.
 Right: under a cap blocks go in by support, so the attacker stays dropped (212). control: a burst of 4,000, which also fills the cap."""
 import sys; sys.dont_write_bytecode = True
-from kit import *
+from kit import CONTROL, NFTABLES, Outside, many, mesh, need, now, run, say, threading, time, within
 
 COUNT = 4000 if CONTROL else 400000
 

@@ -2,7 +2,7 @@
 """A script appends a partner to the allowlist file five times a second, for 30 s. Its first line is a blocked network.
 Right: the file is read within a second, so that network passes (224). control: a line every 0.7 s."""
 import sys; sys.dont_write_bytecode = True
-from kit import *
+from kit import CONTROL, NFTABLES, Outside, many, mesh, now, run, say, threading, time, wait, within
 
 
 def main():

@@ -2,7 +2,7 @@
 """The list enforcer's `reload` takes 4 s, as a large proxy's does. One block is written and reloaded. Then a second prefix is blocked; later the first is allowed.
 Right: each is in the file within 10 s (promise 5; 43), or the status complains. control: the reload takes 0.2 s."""
 import sys; sys.dont_write_bytecode = True
-from kit import *
+from kit import CONTROL, json, lines, mesh, now, run, say, time, within
 
 
 def main():

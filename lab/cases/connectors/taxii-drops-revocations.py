@@ -2,7 +2,7 @@
 """A TAXII client has fetched 520,000 blocks. The operator frees them all with `allow add 0.0.0.0/0`, as the manual says for an emergency. The client polls on with added_after.
 Right: each ended block is `revoked` (226). control: 120,000 blocks."""
 import sys; sys.dont_write_bytecode = True
-from kit import *
+from kit import CONTROL, many, mesh, need, run, say, time, wait, within
 
 COUNT = 120000 if CONTROL else 520000
 
