@@ -111,4 +111,9 @@ public enum MessageType {
   public Urgency urgency() {
     return urgency;
   }
+
+  /** Whether it may be large, and is replaced or asked for again within seconds if it is late. */
+  public boolean isPerishable() {
+    return urgency == Urgency.BULK || this == CLAIM || this == CLAIMS || this == CERTIFICATE;
+  }
 }

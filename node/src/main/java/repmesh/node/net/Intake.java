@@ -47,7 +47,7 @@ final class Intake {
       }
       if (headerBytes == Outbox.HEADER_BYTES && filled == length) {
         framesOf(Priority.of(content)).add(content);
-        count(Outbox.OVERHEAD_BYTES);
+        count(SendQueue.OVERHEAD_BYTES);
         startFrame();
         ended++;
       }
@@ -70,7 +70,7 @@ final class Intake {
 
   byte[] takeFrame(Priority priority) {
     byte[] frame = framesOf(priority).removeFirst();
-    count(-frame.length - Outbox.OVERHEAD_BYTES);
+    count(-frame.length - SendQueue.OVERHEAD_BYTES);
     stale -= priority == Priority.CAN_WAIT && stale > 0 ? 1 : 0;
     return frame;
   }

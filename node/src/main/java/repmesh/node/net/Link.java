@@ -2,6 +2,7 @@ package repmesh.node.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
@@ -57,6 +58,9 @@ final class Link {
   /** One write is in flight at a time, since TLS holds 16 KiB for each however small it is. */
   private static final int WRITE_BYTES = 64 << 10;
 
+  /** After a write that had to wait. What has been written can no longer be overtaken. */
+  private static final int LEAST_WRITE_BYTES = 8 << 10;
+
   /** Only a peer that makes TLS itself answer, and does not read, gets this far. */
   private static final WriteBufferWaterMark UNSENT = new WriteBufferWaterMark(0, 4 * WRITE_BYTES);
 
@@ -108,6 +112,7 @@ final class Link {
 
   private final Meter meter = new Meter();
   private boolean writing;
+  private int writeBytes = WRITE_BYTES;
   private boolean answered;
   private boolean isInDebt;
 
@@ -142,6 +147,7 @@ final class Link {
                 isFull -> fullReadTurn = isFull ? traffic.turns : NO_TURN))
         .setMessageSizeEstimator(() -> out -> out instanceof ByteBuf bytes ? bytes.capacity() : 0)
         .setWriteBufferWaterMark(UNSENT);
+    Transport.limitUnsentBytes(channel, 2 * LEAST_WRITE_BYTES);
     channel.pipeline().addLast(meter, new Frames());
   }
 
@@ -226,16 +232,16 @@ final class Link {
     writing = true;
     traffic.writes++;
     writtenMillis = uptimeMillis;
-    channel
-        .writeAndFlush(outbox.take(channel.alloc(), WRITE_BYTES))
-        .addListener(written -> {
-          writing = false;
-          if (written.isSuccess()) {
-            owner.writable(this);
-          } else {
-            owner.broken(this, written.cause());
-          }
-        });
+    ChannelFuture write = channel.writeAndFlush(outbox.take(channel.alloc(), writeBytes));
+    writeBytes = write.isDone() ? Math.min(2 * writeBytes, WRITE_BYTES) : LEAST_WRITE_BYTES;
+    write.addListener(written -> {
+      writing = false;
+      if (written.isSuccess()) {
+        owner.writable(this);
+      } else {
+        owner.broken(this, written.cause());
+      }
+    });
   }
 
   void tick() {

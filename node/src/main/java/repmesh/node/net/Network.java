@@ -26,9 +26,6 @@ import repmesh.node.crypto.Ed25519;
  * it, and then writes once to each link what the core had to say.
  */
 public final class Network implements PeerLinks, AutoCloseable {
-  // A frame is taken while the queue is under its limit, so any frame fits an empty queue.
-  static final int CONGESTED_BYTES = 512 << 10;
-  static final int MAX_QUEUED_BYTES = 4 << 20;
   static final int MAX_QUEUED_FOR_DIAL_BYTES = 128 << 10;
 
   /** For all links together, each way. Above it, the links that burden it most are closed. */
@@ -153,7 +150,7 @@ public final class Network implements PeerLinks, AutoCloseable {
   @Override
   public boolean isCongested(int number) {
     Peer peer = switchboard.peer(number);
-    return peer != null && (peer.outbox.bytes() > CONGESTED_BYTES || !hasRoom(peer));
+    return peer != null && (peer.outbox.bytes() > SendQueue.CONGESTED_BYTES || !hasRoom(peer));
   }
 
   @Override
@@ -222,7 +219,7 @@ public final class Network implements PeerLinks, AutoCloseable {
    */
   private boolean hasRoom(Peer peer) {
     if (peer.link != null) {
-      return peer.outbox.bytes() < MAX_QUEUED_BYTES && traffic.heldOutBytes < 2 * MAX_HELD_BYTES;
+      return peer.outbox.bytes() < SendQueue.MAX_BYTES && traffic.heldOutBytes < 2 * MAX_HELD_BYTES;
     }
     return !Reporter.isGuest(peer.number)
         && peer.outbox.bytes() < MAX_QUEUED_FOR_DIAL_BYTES
@@ -373,6 +370,9 @@ public final class Network implements PeerLinks, AutoCloseable {
       Peer peer = link.peer;
       if (peer != null && link == peer.link) {
         peer.backlogTicks = peer.outbox.isEmpty() ? 0 : peer.backlogTicks + 1;
+        if (peer.backlogTicks % (SendQueue.REVIEW_MILLIS / Link.TICK_MILLIS) == 1) {
+          peer.outbox.dropOutdated();
+        }
         collectDebt(peer, link);
       }
     }

@@ -2,37 +2,37 @@ package repmesh.node.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /** Frames on their way to one peer. A frame is a 4-byte length and that many bytes. */
 final class Outbox {
   static final int HEADER_BYTES = Integer.BYTES;
 
-  /** What a queued frame costs beyond its content, so that tiny ones are bounded too. */
-  static final int OVERHEAD_BYTES = 32;
-
   private final Traffic traffic;
-  private final ArrayDeque<byte[]> frames = new ArrayDeque<>(2);
-  private long bytes;
+  private final SendQueue waiting = new SendQueue();
 
-  /** How much of the first frame has been taken, its header included. */
+  /** The frame that has been taken in part, and how much of it. */
+  private byte @Nullable [] begun;
+
   private int taken;
+  private long bytes;
 
   Outbox(Traffic traffic) {
     this.traffic = traffic;
   }
 
   void add(byte[] frame) {
-    frames.add(frame);
-    count(frame.length + OVERHEAD_BYTES);
+    waiting.add(frame);
+    recount();
   }
 
   boolean isEmpty() {
-    return frames.isEmpty();
+    return bytes == 0;
   }
 
-  int frameCount() {
-    return frames.size();
+  /** How many frames it has ever been given. */
+  long added() {
+    return waiting.added();
   }
 
   long bytes() {
@@ -43,36 +43,45 @@ final class Outbox {
   ByteBuf take(ByteBufAllocator allocator, int maxBytes) {
     int size = (int) Math.min(bytes, maxBytes);
     ByteBuf out = allocator.heapBuffer(size, size);
-    while (!frames.isEmpty() && out.writableBytes() >= HEADER_BYTES) {
-      byte[] frame = frames.getFirst();
-      if (taken == 0) {
+    while (out.writableBytes() >= HEADER_BYTES) {
+      byte[] frame = begun != null ? begun : waiting.poll();
+      if (frame == null) {
+        break;
+      }
+      if (begun == null) {
         out.writeInt(frame.length);
-        taken = HEADER_BYTES;
+        taken = 0;
       }
-      int from = taken - HEADER_BYTES;
-      int length = Math.min(frame.length - from, out.writableBytes());
-      out.writeBytes(frame, from, length);
+      int length = Math.min(frame.length - taken, out.writableBytes());
+      out.writeBytes(frame, taken, length);
       taken += length;
-      if (from + length == frame.length) {
-        dropFirst(1);
-      }
+      begun = taken < frame.length ? frame : null;
     }
+    recount();
     return out;
   }
 
-  void dropFirst(int count) {
-    for (int i = 0; i < count; i++) {
-      count(-frames.removeFirst().length - OVERHEAD_BYTES);
-      taken = 0;
-    }
+  /** See {@link SendQueue#dropOutdated}. */
+  void dropOutdated() {
+    traffic.messagesDropped += waiting.dropOutdated();
+    recount();
+  }
+
+  /** Drops what has not been begun of the first so many frames that it was ever given. */
+  void dropFirst(long count) {
+    traffic.messagesDropped += waiting.dropFirst(count);
+    recount();
   }
 
   void clear() {
-    dropFirst(frames.size());
+    waiting.dropFirst(added());
+    begun = null;
+    recount();
   }
 
-  private void count(long change) {
-    bytes += change;
-    traffic.heldOutBytes += change;
+  private void recount() {
+    long now = waiting.bytes() + (begun == null ? 0 : SendQueue.sizeOf(begun));
+    traffic.heldOutBytes += now - bytes;
+    bytes = now;
   }
 }

@@ -26,8 +26,8 @@ final class Peer {
   /** Its dial, which has lost to ours and is left open until ours is answered. */
   @Nullable Link rival;
 
-  /** How many frames were waiting when the dial began. They are lost if it fails. */
-  int framesAtDial;
+  /** How many frames its outbox had been given when the dial began. They are lost if it fails. */
+  long framesAtDial;
 
   /** Whether an urgent frame was queued since the dial began. */
   boolean urgent;

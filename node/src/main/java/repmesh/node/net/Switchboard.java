@@ -251,7 +251,7 @@ final class Switchboard implements Link.Owner, AutoCloseable {
   }
 
   private void dial(Peer peer) {
-    peer.framesAtDial = peer.outbox.frameCount();
+    peer.framesAtDial = peer.outbox.added();
     peer.urgent = false;
     SocketChannel channel = sockets.open();
     if (channel == null) {
@@ -334,7 +334,6 @@ final class Switchboard implements Link.Owner, AutoCloseable {
   /** Frames that were queued during the dial get one of their own. */
   private void dialFailed(Peer peer) {
     traffic.dialsFailed++;
-    traffic.messagesDropped += peer.framesAtDial;
     peer.outbox.dropFirst(peer.framesAtDial);
     plan.ended(peer.number);
     if (!peer.outbox.isEmpty()) {

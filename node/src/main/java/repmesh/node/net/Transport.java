@@ -28,6 +28,13 @@ public final class Transport {
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
+  /** Or the kernel takes megabytes, first in, first out. NIO has no such option. */
+  static void limitUnsentBytes(SocketChannel channel, int bytes) {
+    if (channel instanceof EpollSocketChannel epoll) {
+      epoll.config().setTcpNotSentLowAt(bytes);
+    }
+  }
+
   static ServerSocketChannel newServerSocket() {
     return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }

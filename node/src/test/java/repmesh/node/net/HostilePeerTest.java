@@ -193,8 +193,7 @@ class HostilePeerTest {
     var bulk = new Blob(new byte[256 << 10]);
 
     victim.run(links -> IntStream.range(0, 100).forEach(_ -> links.send(2, bulk.toFrame())));
-    assertThat(victim.count("link_held_out_bytes"))
-        .isLessThan(Network.MAX_QUEUED_BYTES + (300 << 10));
+    assertThat(victim.count("link_held_out_bytes")).isLessThan(SendQueue.MAX_BYTES + (300 << 10));
     for (int round = 0; round < 60; round++) {
       victim.run(links -> IntStream.range(2, 16).forEach(seat -> links.send(seat, bulk.toFrame())));
       assertThat(victim.count("link_held_out_bytes")).isLessThan(2 * Network.MAX_HELD_BYTES);
@@ -210,7 +209,7 @@ class HostilePeerTest {
     RawPeer peer = mesh.linkAs(2, victim);
     boolean congested =
         victim.ask(links -> {
-          links.send(2, new Blob(new byte[Network.CONGESTED_BYTES]).toFrame());
+          links.send(2, new Blob(new byte[SendQueue.CONGESTED_BYTES]).toFrame());
           return links.isCongested(2);
         });
 
