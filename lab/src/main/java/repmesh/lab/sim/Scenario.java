@@ -12,11 +12,13 @@ public enum Scenario {
   RANDOM,
   /** A few of those faults in quick succession, at over 300 seats . */
   LARGE,
-  /**
-   * The same as random, over a quarter of an hour whatever the size of the mesh. The others are
-   * scripted.
-   */
+  /** The same as random, over a quarter of an hour whatever the size of the mesh. */
   LONG_RANDOM,
+  /**
+   * The faults of random, in quick succession, while seats are starved of CPU or bandwidth. The
+   * others are scripted.
+   */
+  OVERLOAD,
   FIFTH_DEAD,
   FIFTH_SILENT,
   SITES_CUT_AWAY,
@@ -102,6 +104,7 @@ public enum Scenario {
     var script = new Script(run);
     return switch (this) {
       case RANDOM -> new SimulatedFaults(run)::injectAll;
+      case OVERLOAD -> new SimulatedFaults(run)::injectUnderLoad;
       case LARGE -> new SimulatedFaults(run)::injectAFew;
       case LONG_RANDOM -> new SimulatedFaults(run)::outlastTheNews;
       case INTERVENTIONS -> new SimulatedFaults(run)::interveneAtOnce;

@@ -31,6 +31,8 @@ final class SimulatedFaults {
   private final List<SimulatedFault> deck = new ArrayList<>();
   private final Map<SimulatedMachine, Runnable> backups = new HashMap<>();
 
+  private Runnable beforeEach = () -> {};
+
   /** Whether the operator changes the roster in the middle of other faults. */
   private final boolean hasty;
 
@@ -61,6 +63,13 @@ final class SimulatedFaults {
       }
     }
     hasty = random.nextBoolean();
+  }
+
+  /** Without what needs a quiet mesh or a long wait, so that a sweep gets through many. */
+  void injectUnderLoad() {
+    planned.remove(Episode.LONG_OUTAGES);
+    beforeEach = new Overloads(run, run.random().split(), disruptions)::perhapsBegin;
+    injectAll(random.nextInt(500, 8_000));
   }
 
   /** Returns when the last fault has been healed. */
@@ -146,6 +155,7 @@ final class SimulatedFaults {
   private void injectSome(int faults, int gapMillis) {
     int faultsLeft = faults;
     while (faultsLeft + planned.size() > 0) {
+      beforeEach.run();
       world.timeline().runFor(random.nextInt(gapMillis));
       SimulatedMachine target = disruptions.pick(SimulatedMachine::isRunning);
       if (target == null) {

@@ -76,7 +76,7 @@ final class Reach implements Watcher {
     return world.nowMillis() - widelyConnectedSince.getOrDefault(machine, world.nowMillis());
   }
 
-  /** The same, however short of CPU the node and those seats are. */
+  /** The same, even if the node and those seats read everything a moment late. */
   long widelyLinkedMillis(SimulatedMachine machine) {
     return world.nowMillis() - widelyLinkedSince.getOrDefault(machine, world.nowMillis());
   }
@@ -183,8 +183,11 @@ final class Reach implements Watcher {
                     .adversary()
                     .passesOnPage(pair.getLast().number(), pair.getFirst().number(), false));
     for (SimulatedMachine machine : world.honestMembers()) {
+      // A starved node may be late without limit, so it is held only to what it says when fresh.
       List<SimulatedMachine> linked =
-          present.stream().filter(seat -> canLink(machine, seat)).toList();
+          present.stream()
+              .filter(seat -> !machine.isStarved() && !seat.isStarved() && canLink(machine, seat))
+              .toList();
       if (machine.keepsUp()) {
         everFresh.add(machine);
       }
@@ -193,7 +196,6 @@ final class Reach implements Watcher {
           machine.isUp() && everFresh.contains(machine)
               ? rosters.at(machine)
               : rosters.lastInEffect();
-      // A starved node is held only to what it says when fresh.
       List<SimulatedMachine> reached =
           linked.stream().filter(seat -> seat.lateMillis() == 0).toList();
       if (areWide(linked, newest) && areWide(linked, inForce)) {

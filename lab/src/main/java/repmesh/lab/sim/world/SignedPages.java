@@ -66,6 +66,7 @@ final class SignedPages implements Signer {
         machine.countSeal();
       }
     }
+    machine.cpu().charge(SimulatedCpu.SIGNATURE_NANOS);
     return key.sign(message);
   }
 

@@ -30,6 +30,7 @@ final class SimulatedLinks implements PeerLinks {
   private final class End {
     final Queue<Frame> inbound = new ArrayDeque<>();
     final SimulatedLinks far;
+    final SimulatedWires.Flow outbound;
     End other = this;
     boolean open = true;
     long heardMillis = world.nowMillis();
@@ -37,6 +38,7 @@ final class SimulatedLinks implements PeerLinks {
 
     End(SimulatedLinks far) {
       this.far = far;
+      outbound = world.wires().new Flow(machine, far.machine, packet -> other.carry(packet));
     }
 
     void carry(byte @Nullable [] packet) {
@@ -92,7 +94,7 @@ final class SimulatedLinks implements PeerLinks {
     End end = ends.get(peer);
     if (end != null) {
       if (end.other.inbound.size() < MAX_FRAMES) {
-        end.other.carry(packet);
+        end.outbound.send(packet);
       }
     } else if (admits(peer) && !Reporter.isGuest(peer)) {
       List<byte[]> waiting = dialling.get(peer);
@@ -115,12 +117,18 @@ final class SimulatedLinks implements PeerLinks {
   @Override
   public boolean isCongested(int peer) {
     End end = ends.get(peer);
-    return end != null && end.other.inbound.size() > CONGESTED_FRAMES;
+    return end != null
+        && (end.other.inbound.size() > CONGESTED_FRAMES || end.outbound.isCongested());
   }
 
   @Override
   public long backlogMillis() {
-    return machine.backlogMillis();
+    return machine.cpu().backlogMillis();
+  }
+
+  @Override
+  public boolean hasUnread(int peer) {
+    return machine.cpu().hasUnread(peer);
   }
 
   @Override
@@ -168,6 +176,7 @@ final class SimulatedLinks implements PeerLinks {
   void abandon(boolean powerLost, double odds) {
     for (End end : ends.values()) {
       end.open = false;
+      end.outbound.clear();
       if (world.network().chance(odds)) {
         end.other.inbound.removeIf(frame -> frame.dueMillis > world.nowMillis());
       }
@@ -227,6 +236,8 @@ final class SimulatedLinks implements PeerLinks {
       int peer = end.far.machine.number();
       end.open = false;
       ends.remove(peer);
+      end.outbound.clear();
+      machine.cpu().dropFramesOf(peer);
       end.other.carry(null);
       machine.run(program -> program.linkDown(peer));
     }

@@ -57,6 +57,8 @@ public final class SimulatedMachine {
       (_, frame) -> frame;
   private int life;
   private int lateMillis;
+  private long bytesPerSecond;
+  private long receivedBytes;
   private boolean paused;
   private boolean fresh;
   private long seals;
@@ -193,9 +195,11 @@ public final class SimulatedMachine {
             disk,
             keyFolder.folder(),
             signedPages,
+            new MeteredVerifier(world.keys(), cpu),
             world.keys(),
-            world.keys(),
-            random.split());
+            random.split(),
+            new DeferredWorker(cpu),
+            repmesh.core.host.Machine.USUAL_HEAP_BYTES);
     var node =
         new MeshCore(host, world.rules(), rosterAtStart(), config.invitation, new Onlooker());
     program = new SimulatedProcess(node, liar);
@@ -247,8 +251,36 @@ public final class SimulatedMachine {
     cpu.setMessageMicros(micros);
   }
 
-  long backlogMillis() {
-    return cpu.backlogMillis();
+  /** From now on its work takes so many times as long as on a real core. At first that is 0. */
+  public void setSlowdown(double factor) {
+    cpu.setSlowdown(factor);
+  }
+
+  /** How long all its work so far would have taken a real core. */
+  public double workMillis() {
+    return cpu.workNanos() / 1e6;
+  }
+
+  /** From now on its links together carry so much each way. 0, as at first, is no limit. */
+  public void setBytesPerSecond(long bytes) {
+    bytesPerSecond = bytes;
+  }
+
+  long bytesPerSecond() {
+    return bytesPerSecond;
+  }
+
+  public long receivedBytes() {
+    return receivedBytes;
+  }
+
+  /** Whether it has been made short of CPU or of bandwidth. */
+  public boolean isStarved() {
+    return cpu.isSlow() || bytesPerSecond > 0;
+  }
+
+  SimulatedCpu cpu() {
+    return cpu;
   }
 
   /** From now on, a frame that it sends to a machine is replaced by the result, or lost if null. */
@@ -332,8 +364,9 @@ public final class SimulatedMachine {
   void receive(SimulatedMachine from, byte[] sent) {
     byte[] frame = from.interception.apply(this, sent);
     if (frame != null) {
-      from.cpu.charge();
-      cpu.take(frame, () -> inject(from, frame));
+      receivedBytes += frame.length + SimulatedWires.FRAME_BYTES;
+      from.cpu.chargeFrame(frame.length);
+      cpu.take(from.number(), frame, () -> inject(from, frame));
     }
   }
 
@@ -400,6 +433,7 @@ public final class SimulatedMachine {
         pollAt(world.nowMillis() + 5);
         return;
       }
+      cpu.charge(SimulatedCpu.POLL_NANOS);
       long uptimeMillis = world.nowMillis() - bootedMillis;
       long waitMillis = Objects.requireNonNull(program).poll(uptimeMillis) - uptimeMillis;
       pollAt(world.nowMillis() + Math.clamp(waitMillis, 1, KEEP_ALIVE_MILLIS));

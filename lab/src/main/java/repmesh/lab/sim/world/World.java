@@ -51,6 +51,7 @@ public final class World {
   private final EventLog trace;
   private final SplittableRandom random;
   private final Keys keys;
+  private final SimulatedWires wires = new SimulatedWires(this);
   private final SimulatedNetwork network;
   private final Signer enrolment;
   private SignedRoster roster;
@@ -304,6 +305,10 @@ public final class World {
 
   Physics physics() {
     return physics;
+  }
+
+  SimulatedWires wires() {
+    return wires;
   }
 
   Keys keys() {
