@@ -268,11 +268,14 @@ public final class MeshClock {
     }
   }
 
-  /** Half of the usual round trip. Or else each restart on slow links would lose that much. */
+  /**
+   * The usual round trip, all of which the answers may have spent in a queue. Or else each restart
+   * in an overload would lose that much, and take old news for new.
+   */
   private static long delayMillis(TimeReadings readings) {
     long tripMillis =
         readings.reachedBy(readings.count() / 2 + 1, it -> it.latestOffset() - it.offset());
-    return Math.min(PRECISION_MILLIS + tripMillis / 2, AGREEMENT_MILLIS);
+    return PRECISION_MILLIS + tripMillis;
   }
 
   /**

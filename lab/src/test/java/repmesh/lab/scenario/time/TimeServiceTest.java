@@ -141,6 +141,16 @@ class TimeServiceTest {
     assertWritesAndBlocks(LATER);
   }
 
+  @Test
+  void aNodeThatStartsBehindAQueueKeepsItsRightClock() {
+    SimulatedMachine late = all.getFirst();
+    late.setLateMillis(3_000);
+    restart(List.of(late));
+
+    assertThat(late.meshCore().status().meshMillis())
+        .isBetween(mesh.meshMillis() - 500, mesh.meshMillis() + 500);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {75_000, YEAR_MILLIS})
   void aSeatWhoseStampsTheMeshHasNotReachedWritesAgain(long aheadMillis) {
