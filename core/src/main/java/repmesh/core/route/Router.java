@@ -151,7 +151,7 @@ public final class Router {
   /**
    * Any question may be lost.
    *
-   * @param timeouts how often it was asked in vain. Each time a detour takes the next neighbour
+   * @param timeouts how often it was asked in vain. Each time a detour tries another neighbour
    */
   public void ask(IntList seats, Message question, int timeouts) {
     if (seats.isEmpty()) {
@@ -186,8 +186,17 @@ public final class Router {
     }
     peers.send(direct, question);
     outOfReach.removeIf(gossip::isSilent);
-    int neighbour = outOfReach.isEmpty() ? NONE : neighbour(timeouts);
-    if (neighbour != NONE) {
+    // The earlier tries may have taken no detour, so the last that served is asked too. The answer
+    // takes the way of the later question, which a liar therefore cannot keep for itself.
+    int[] neighbours =
+        outOfReach.isEmpty()
+            ? new int[0]
+            : IntStream.of(0, timeouts)
+                .map(this::neighbour)
+                .distinct()
+                .filter(it -> it != NONE)
+                .toArray();
+    for (int neighbour : neighbours) {
       outOfReach.forEach((int seat) -> tagged.send(neighbour, seat, frame));
     }
   }
