@@ -34,6 +34,9 @@ final class ClaimFetcher {
 
   private static final int CERTIFICATE_ASKS_PER_TICK = 4;
 
+  /** What the window calls a question for certificates. */
+  private static final long CERTIFICATES = 0;
+
   /** A certificate grows with the mesh, and so does the time between two questions for one. */
   private static final int SIGNERS_PER_MILLI = 2;
 
@@ -46,7 +49,7 @@ final class ClaimFetcher {
   private final SeatVotes votes;
   private final Ballots ballots;
 
-  /** By the uptime of the request. */
+  /** By the uptime from which the answer could have come. */
   private final Map<ClaimId, Long> askedFor = new TreeMap<>();
 
   private final Map<Integer, Long> askedForCertificates = new TreeMap<>();
@@ -56,6 +59,9 @@ final class ClaimFetcher {
 
   private long lastAncestorMillis = NEVER;
   private long lastAskMillis = NEVER;
+
+  /** Until then the link may be bringing the certificates that were last asked for. */
+  private long busyUntilMillis = NEVER;
 
   /** The first question since a certificate last brought anything. */
   private long firstAskMillis = NEVER;
@@ -166,7 +172,7 @@ final class ClaimFetcher {
   }
 
   private void ask(ClaimId id, long afterMillis, Stream<Integer> holders) {
-    if (askedFor.containsKey(id)) {
+    if (askedFor.containsKey(id) || (!askedFor.isEmpty() && !hasRoom(1))) {
       return;
     }
     List<Integer> known = holders.filter(seat -> seat != peers.self()).toList();
@@ -177,14 +183,25 @@ final class ClaimFetcher {
     List<Integer> choice = Stream.concat(linked.stream(), ahead.stream()).distinct().toList();
     choice = choice.isEmpty() ? others : choice;
     if (!choice.isEmpty()) {
-      askedFor.put(id, clock.uptimeMillis());
       int seat = choice.get(random.nextInt(choice.size()));
+      askedFor.put(id, clock.uptimeMillis() + noteAsked(seat, id.hash().a()));
       // By itself an old closing would bring back blocks that have since been lifted.
       if (known.isEmpty() && lastAskedMillis(seat) < clock.nowMillis() - Timing.SPREAD_MILLIS) {
         askForCertificates(seat);
       }
-      peers.send(seat, new ClaimMessage.AskClaims(id, afterMillis));
+      peers.send(seat, new ClaimMessage.AskClaims(id, afterMillis, peers.window().batchBytes()));
     }
+  }
+
+  /** Blocks wait for these answers, and most are small. So it does not yield on a mere guess. */
+  private boolean hasRoom(int comingQuestions) {
+    return !peers.window().isMeasured() || peers.window().hasRoom(comingQuestions);
+  }
+
+  /** Returns how much longer to wait for the answer. */
+  private long noteAsked(int seat, long id) {
+    long busyMillis = peers.window().asked(seat, id);
+    return peers.window().isMeasured() ? busyMillis : 0;
   }
 
   private List<Integer> linkedSeats() {
@@ -231,10 +248,10 @@ final class ClaimFetcher {
                     CERTIFICATE_ASKS_PER_TICK);
     unasked.stream()
         .filter(seat -> !votes.stillNamedBy(seat).stream().allMatch(ballots::proves))
-        .limit(isBehind ? 0 : most)
+        .limit(isBehind || !hasRoom(0) ? 0 : most)
         .forEach(this::askForCertificates);
     // The others' tips move on, so this node is merely late. More answers would make it later.
-    if (lastAskMillis < chanceMillis && !unasked.isEmpty()) {
+    if (busyUntilMillis < chanceMillis && !unasked.isEmpty()) {
       askForCertificates(unasked.getFirst());
     }
   }
@@ -248,6 +265,7 @@ final class ClaimFetcher {
     firstAskMillis = isFirstAsk() ? clock.nowMillis() : firstAskMillis;
     lastAskMillis = clock.nowMillis();
     askedForCertificates.put(seat, lastAskMillis);
+    busyUntilMillis = lastAskMillis + noteAsked(seat, CERTIFICATES);
     peers.send(
         seat,
         new ClaimMessage.AskCertificates(history.tips().stream().limit(Vote.MAX_REFS).toList()));
@@ -274,11 +292,16 @@ final class ClaimFetcher {
   }
 
   private void onClaims(int peer, ClaimMessage.Claims answer) {
+    if (!answer.claims().isEmpty()) {
+      long bytes = answer.claims().stream().mapToLong(claim -> claim.bytes().length).sum();
+      peers.window().answered(peer, answer.claims().getFirst().id().hash().a(), bytes);
+    }
     var ancestors = new TreeSet<>(ballots.missing().keySet());
     boolean hasGained = false;
     for (Claim claim : answer.claims()) {
       if (vouchedFor.remove(claim.id())) {
         ballots.open(claim);
+        askedFor.remove(claim.id());
         hasGained = true;
       }
       if (ancestors.remove(claim.id())) {
@@ -286,6 +309,7 @@ final class ClaimFetcher {
             .filter(parent -> !history.holds(parent))
             .forEach(parent -> ancestors.add(parent.id()));
         ballots.stage(claim, false);
+        askedFor.remove(claim.id());
         peers.refund(peer, claim.bytes().length);
         lastAncestorMillis = clock.nowMillis();
         hasGained = true;
@@ -298,6 +322,7 @@ final class ClaimFetcher {
   }
 
   private void onCertificate(int peer, ClaimMessage.Certificate certificate) {
+    peers.window().answered(peer, CERTIFICATES, certificate.claim().bytes().length);
     if (ballots.take(certificate, heartbeat -> isGenuine(heartbeat, peer))) {
       if (clock.isKnown()) {
         ballots.open(certificate.claim()).raise(clock.nowMillis());

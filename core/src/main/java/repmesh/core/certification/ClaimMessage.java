@@ -57,10 +57,19 @@ public sealed interface ClaimMessage extends Message {
     }
   }
 
-  /** Asks for a claim, and for the certified ones before it whose turns are after that time. */
-  record AskClaims(ClaimId newest, long afterMillis) implements ClaimMessage {
+  /**
+   * Asks for a claim, and for the certified ones before it whose turns are after that time.
+   *
+   * @param batchBytes the answer ends with the claim that passes this
+   */
+  record AskClaims(ClaimId newest, long afterMillis, int batchBytes) implements ClaimMessage {
+    public AskClaims(ClaimId newest, long afterMillis) {
+      this(newest, afterMillis, Integer.MAX_VALUE);
+    }
+
     public static AskClaims read(ByteReader in) {
-      return new AskClaims(ClaimId.read(in), in.number());
+      return new AskClaims(
+          ClaimId.read(in), in.number(), in.remaining() > 0 ? in.integer() : Integer.MAX_VALUE);
     }
 
     @Override
@@ -72,6 +81,7 @@ public sealed interface ClaimMessage extends Message {
     public void write(ByteWriter out) {
       newest.write(out);
       out.number(afterMillis);
+      out.number(batchBytes);
     }
   }
 

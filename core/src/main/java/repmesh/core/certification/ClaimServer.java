@@ -48,7 +48,7 @@ final class ClaimServer {
             .takeWhile(claim -> claim.turnMillis() > ask.afterMillis())
             .iterator();
     while (older.hasNext()
-        && bytes < ANSWER_BYTES
+        && bytes < Math.min(ANSWER_BYTES, ask.batchBytes())
         && claims.size() < ClaimMessage.Claims.MAX_CLAIMS) {
       claims.add(older.next());
       bytes += claims.getLast().bytes().length;

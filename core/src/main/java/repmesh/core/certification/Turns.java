@@ -36,6 +36,9 @@ public final class Turns {
   /** How many seats besides the first are to claim in a turn with more slots. */
   private static final int VOLUNTEERS = 2;
 
+  /** Theirs mostly repeat the first seat's, and every node must get and keep each of them. */
+  private static final int MOST_VOLUNTEERED_FINDINGS = Claim.MAX_FINDINGS / 8;
+
   private record Slot(long turnMillis, int maker) {}
 
   private final Peers peers;
@@ -51,6 +54,7 @@ public final class Turns {
   private final OwnFindings findings;
   private final Consumer<Claim> taken;
   private final ClaimPulls pulls;
+  private final ClaimSize size = new ClaimSize();
   private final Set<Slot> filled = new HashSet<>();
   private long lastTurnMillis = NEVER;
   private long ownMillis = NEVER;
@@ -90,8 +94,16 @@ public final class Turns {
     return millis - millis % TURN_MILLIS % STEP_MILLIS;
   }
 
+  /** Whether large claims have lately come late, for lack of bandwidth. */
+  private boolean areLinksFull() {
+    return size.mostFindings(clock.uptimeMillis()) < Claim.MAX_FINDINGS;
+  }
+
   void heard(SeatVotes.Signed vote) {
-    if (!vote.vote().endorsed().isEmpty() && clock.isKnown() && !gossip.isBehind()) {
+    if (!vote.vote().endorsed().isEmpty()
+        && clock.isKnown()
+        && !gossip.isBehind()
+        && !areLinksFull()) {
       pulls.heard(vote, clock.nowMillis());
     }
   }
@@ -127,6 +139,7 @@ public final class Turns {
   }
 
   private void takeTurn(long turnMillis) {
+    gossip.reportClaimFindings(areLinksFull() ? size.mostFindings(clock.uptimeMillis()) : 0);
     filled.removeIf(slot -> !isOpen(slot.turnMillis));
     pulls.forgetBefore(turnMillis - Timing.PROMISE_MILLIS);
     Claim claim = claimOf(peers.self(), turnMillis);
@@ -158,7 +171,11 @@ public final class Turns {
     if (!findings.mayClaim() || !isTurnOf(seat, turnMillis)) {
       return List.of();
     }
-    List<Finding> found = findings.toClaim(turnMillis);
+    int room =
+        firstIn(turnMillis) == seat
+            ? mostFindings()
+            : Math.min(mostFindings(), MOST_VOLUNTEERED_FINDINGS);
+    List<Finding> found = ClaimSize.cut(findings.toClaim(turnMillis), room, random);
     // Usually the names of W seats show within a heartbeat that all hold a claim.
     boolean needsAChild =
         counted.unevenSinceMillis() < turnMillis - Timing.HEARTBEAT_MILLIS - pace.roundMillis() / 2;
@@ -167,6 +184,12 @@ public final class Turns {
             .limit(Claim.MAX_FINDINGS)
             .toList()
         : found;
+  }
+
+  /** What this node's link, and those of W seats, have room for. */
+  private int mostFindings() {
+    return Math.clamp(
+        gossip.claimFindings(), ClaimSize.LEAST_FINDINGS, size.mostFindings(clock.uptimeMillis()));
   }
 
   /** Only a mesh that is prompt, and has nothing overdue, can afford more claims. */
@@ -190,7 +213,7 @@ public final class Turns {
         : slots(claim.turnMillis()).contains(claim.maker());
   }
 
-  /** The lot is private, so liars cannot know whom to silence. */
+  /** The lot is private, so liars cannot know whom to silence. Full links have room for fewer. */
   private boolean isTurnOf(int seat, long turnMillis) {
     IntList slots = slots(turnMillis);
     int rank = slots.indexOf(seat);
@@ -198,7 +221,7 @@ public final class Turns {
         ? followsOnlySilentSeats(turnMillis)
         : rank > 0
             && turnMillis % pace.gapMillis() == 0
-            && random.nextInt(slots.size()) < VOLUNTEERS;
+            && random.nextInt(slots.size() * (Claim.MAX_FINDINGS / mostFindings())) < VOLUNTEERS;
   }
 
   /** A late mesh uses one turn in each gap, which in an outage would often be a dead seat's. */
@@ -238,9 +261,19 @@ public final class Turns {
     peers.chargeSignatures(peer, 1);
     if (signed.isSignedBy(membership.directory().get(claim.maker()).key(), signatures)) {
       peers.refund(peer, claim.bytes().length);
+      measure(claim);
       take(peer, signed);
     } else {
       peers.penalize(peer);
+    }
+  }
+
+  /** Only while something waits, or liars' claims might be the only ones. */
+  private void measure(Claim claim) {
+    if (claim.findingCount() >= ClaimSize.LEAST_FINDINGS
+        && findings.oldestFoundMillis() < clock.nowMillis() - TURN_MILLIS) {
+      long lateMillis = clock.nowMillis() - claim.turnMillis() - gossip.transitMillis();
+      size.heard(claim.findingCount(), lateMillis, clock.uptimeMillis());
     }
   }
 

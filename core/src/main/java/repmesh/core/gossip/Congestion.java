@@ -35,22 +35,29 @@ final class Congestion {
   private int[] transits = {};
 
   private final Int2IntMap reports = new Int2IntOpenHashMap();
+  private final Int2IntMap claimFindings = new Int2IntOpenHashMap();
   private long tickMillis = Long.MAX_VALUE;
   private long heldMillis;
   private long reportedMillis;
   private long delayMillis;
   private long gapMillis;
+  private long idleMillis;
 
-  void heard(int seat, long transitMillis, long reportedMillis) {
+  void heard(int seat, long transitMillis, GossipSection said) {
     if (Reporter.isGuest(seat)) {
       return;
     }
     transits = IntArrays.grow(transits, seat + 1);
     transits[seat] = Math.clamp(transitMillis, 0, MOST_MILLIS);
-    if (reportedMillis > 0) {
-      reports.put(seat, (int) Math.min(reportedMillis, MOST_MILLIS));
+    if (said.delayMillis() > 0) {
+      reports.put(seat, (int) Math.min(said.delayMillis(), MOST_MILLIS));
     } else {
       reports.remove(seat);
+    }
+    if (said.claimFindings() > 0) {
+      claimFindings.put(seat, said.claimFindings());
+    } else {
+      claimFindings.remove(seat);
     }
   }
 
@@ -69,6 +76,10 @@ final class Congestion {
     boolean isShort = framesWait || 2 * (uptimeMillis - tickMillis) > 3 * Timing.TICK_MILLIS;
     long passedMillis = Math.clamp(uptimeMillis - tickMillis, 0, MOST_MILLIS);
     tickMillis = uptimeMillis;
+    // Liars can lower this no further than to the quickest honest seat's. Unless the node is short
+    // of CPU, a sudden rise is a full link.
+    long quickMillis = transitMillis(roster.seatCount() - roster.liarsAtMost() - 1, roster);
+    idleMillis = isShort ? quickMillis : Math.min(quickMillis, idleMillis + passedMillis / 64);
     long ownMillis = isShort ? medianTransitMillis(roster) : 0;
     heldMillis = heldAfter(passedMillis, framesWait && newsWaits ? MOST_MILLIS : ownMillis);
     long millis = ownMillis > STALE_MILLIS ? Math.max(ownMillis, heldMillis) : heldMillis;
@@ -86,6 +97,23 @@ final class Congestion {
   /** The delay that this node's heartbeats report, or 0. */
   long reportedMillis() {
     return reportedMillis;
+  }
+
+  /** The most that W seats which are heard have room for in one claim. */
+  int claimFindings(Roster roster, IntPredicate isHeard) {
+    return claimFindings.isEmpty()
+        ? Integer.MAX_VALUE
+        : (int)
+            Quorums.reachedBy(
+                Quorums.wide(roster),
+                roster,
+                seat ->
+                    isHeard.test(seat) ? claimFindings.getOrDefault(seat, Integer.MAX_VALUE) : 0);
+  }
+
+  /** See {@link Gossip#transitMillis}. */
+  long idleTransitMillis() {
+    return idleMillis;
   }
 
   /** 0 while the mesh keeps up. */
@@ -122,7 +150,10 @@ final class Congestion {
   }
 
   private long medianTransitMillis(Roster roster) {
-    return Quorums.reachedBy(
-        Quorums.majority(roster), roster, seat -> seat < transits.length ? transits[seat] : 0);
+    return transitMillis(Quorums.majority(roster), roster);
+  }
+
+  private long transitMillis(int seats, Roster roster) {
+    return Quorums.reachedBy(seats, roster, seat -> seat < transits.length ? transits[seat] : 0);
   }
 }

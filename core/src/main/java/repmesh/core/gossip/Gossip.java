@@ -97,6 +97,7 @@ public final class Gossip {
   private boolean hasFailedToLoad;
   private boolean isReplayed;
   private boolean hasJustTicked;
+  private int claimFindings;
   private long passingUntilMillis = Long.MIN_VALUE;
   private boolean isTakingHistory;
 
@@ -260,6 +261,22 @@ public final class Gossip {
     return 8 * logs.congestion().lateMillis();
   }
 
+  /** How old a heartbeat is that has come over an idle link, up to 2 s. */
+  public long transitMillis() {
+    return logs.congestion().idleTransitMillis();
+  }
+
+  /** From now on heartbeats say that this node's link has room for so many in a claim, or 0. */
+  public void reportClaimFindings(int most) {
+    claimFindings = most;
+  }
+
+  /** The most findings in a claim that the links of W seats have room for, by their reports. */
+  public int claimFindings() {
+    return logs.congestion()
+        .claimFindings(membership.inForce(), seat -> seat == peers.self() || !isSilent(seat));
+  }
+
   /** A live seat's newest heartbeat is no older. */
   public long silentMillis() {
     return logs.silentMillis();
@@ -323,7 +340,7 @@ public final class Gossip {
     PageHeader heard = last(peers.self());
     long expired = heard.stampMillis() < logs.horizonMillis() ? heard.number() : 0;
     long lastLost = Math.max(expired, holdings.mayHidePages() ? 0 : lastLostPage());
-    return new GossipSection(lastLost, logs.congestion().reportedMillis()).toBytes();
+    return new GossipSection(lastLost, logs.congestion().reportedMillis(), claimFindings).toBytes();
   }
 
   private long lastLostPage() {
@@ -382,6 +399,7 @@ public final class Gossip {
     hasJustTicked = true;
     logs.reviewBacklog(
         Math.max(peers.backlogMillis(), relayer.putOffMillis()), relayer.newsWaits());
+    peers.window().tick(transitMillis());
     logs.moveHorizon(horizonMillis.getAsLong());
     loadLastPages();
     replay();

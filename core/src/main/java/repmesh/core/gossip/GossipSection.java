@@ -9,15 +9,20 @@ import repmesh.core.log.Sections;
  *
  * @param lostUpTo the last of its author's pages that nobody should wait for, or 0
  * @param delayMillis how late heartbeats reach its author for lack of CPU, or 0
+ * @param claimFindings the most that its author's link has room for in one claim, or 0 for any
  */
-record GossipSection(long lostUpTo, long delayMillis) {
-  private static final GossipSection NONE = new GossipSection(0, 0);
+record GossipSection(long lostUpTo, long delayMillis, int claimFindings) {
+  private static final GossipSection NONE = new GossipSection(0, 0, 0);
 
   static GossipSection in(Sections sections) {
     return Objects.requireNonNullElse(
         sections.get(
             Sections.Tag.GOSSIP,
-            in -> new GossipSection(in.number(), in.remaining() > 0 ? in.number() : 0)),
+            in ->
+                new GossipSection(
+                    in.number(),
+                    in.remaining() > 0 ? in.number() : 0,
+                    in.remaining() > 0 ? in.integer() : 0)),
         NONE);
   }
 
@@ -27,6 +32,9 @@ record GossipSection(long lostUpTo, long delayMillis) {
         : ByteWriter.encode(out -> {
           out.number(lostUpTo);
           out.number(delayMillis);
+          if (claimFindings > 0) {
+            out.number(claimFindings);
+          }
         });
   }
 }

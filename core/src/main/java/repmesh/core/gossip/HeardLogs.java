@@ -86,9 +86,7 @@ final class HeardLogs {
     GossipSection said = GossipSection.in(heartbeat.sections());
     log.beat(heartbeat, said.lostUpTo());
     congestion.heard(
-        log.reporter(),
-        clock.nowMillis() - heartbeat.stampMillis() + unreadMillis,
-        said.delayMillis());
+        log.reporter(), clock.nowMillis() - heartbeat.stampMillis() + unreadMillis, said);
     changed(log);
   }
 

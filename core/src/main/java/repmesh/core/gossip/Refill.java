@@ -302,7 +302,8 @@ final class Refill {
           search.next(patience.nowMillis(), () -> holdersOf(reporter), () -> isAwaited(search));
       if (holder < 0
           || questions.containsKey(holder)
-          || (fresh.size() == room && !fresh.containsKey(holder))) {
+          || (!fresh.containsKey(holder)
+              && (fresh.size() == room || !linkHasRoom(holder, fresh)))) {
         continue;
       }
       List<PageGap> gaps = logs.gaps(search.log(), 1, Long.MAX_VALUE, MAX_GAPS_OF_LOG);
@@ -312,15 +313,7 @@ final class Refill {
         search.answered(holder, Answer.SILENT);
         continue;
       }
-      Question question =
-          fresh.computeIfAbsent(
-              holder,
-              _ ->
-                  new Question(
-                      random.nextLong(),
-                      patience.nowMillis(),
-                      new ArrayList<>(),
-                      new ArrayList<>()));
+      Question question = fresh.computeIfAbsent(holder, this::newQuestion);
       if (question.gaps.size() < MAX_GAPS) {
         search.asked();
         question.searches.add(search);
@@ -333,6 +326,22 @@ final class Refill {
         peers.send(
             holder,
             new GossipMessage.AskRefill(question.nonce, logs.horizonMillis(), question.gaps)));
+  }
+
+  /** One question always may be asked, so that upkeep yields to it. */
+  private boolean linkHasRoom(int holder, Map<Integer, Question> fresh) {
+    return holder == peers.self()
+        || (questions.isEmpty() && fresh.isEmpty())
+        || peers.window().hasRoom(0);
+  }
+
+  /** Its time runs from when the link can have brought the answer. */
+  private Question newQuestion(int holder) {
+    long nonce = random.nextLong();
+    long busyMillis =
+        holder == peers.self() || !peers.isUp(holder) ? 0 : peers.window().asked(holder, nonce);
+    return new Question(
+        nonce, patience.nowMillis() + busyMillis, new ArrayList<>(), new ArrayList<>());
   }
 
   private IntList holdersOf(int log) {
@@ -349,6 +358,8 @@ final class Refill {
     boolean isAnswer = question != null && question.nonce == refilled.nonce();
     intake.takeRefilled(peer, refilled.pages(), isAnswer || lost.awaits(peer, refilled));
     lost.answered(peer, refilled);
+    long bytes = refilled.pages().stream().mapToLong(GossipMessage.Refilled::bytesOf).sum();
+    peers.window().answered(peer, refilled.nonce(), 1 + bytes);
     if (refilled.isFull()) {
       servedMillis = patience.nowMillis();
     }

@@ -28,6 +28,7 @@ public final class Peers {
   private final int self;
   private final PeerLinks links;
   private final PeerRateLimiter limiter;
+  private final AnswerWindow window;
   private final Diagnostics diagnostics;
   private final Map<MessageType, Handler<ByteReader>> handlers = new EnumMap<>(MessageType.class);
   private final Deque<byte[]> toSelf = new ArrayDeque<>();
@@ -37,6 +38,7 @@ public final class Peers {
     this.self = self;
     this.links = links;
     this.limiter = new PeerRateLimiter(clock);
+    this.window = new AnswerWindow(clock);
     this.diagnostics = diagnostics;
   }
 
@@ -86,6 +88,11 @@ public final class Peers {
   /** See {@link PeerLinks#hasUnread}. */
   public boolean hasUnread(int peer) {
     return peer != self && links.hasUnread(peer);
+  }
+
+  /** All who ask for large answers share it, as they share the link. */
+  public AnswerWindow window() {
+    return window;
   }
 
   /** All that the peer has sent since the start, even if it was dropped. */

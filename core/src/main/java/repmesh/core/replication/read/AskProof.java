@@ -11,10 +11,16 @@ import repmesh.core.wire.MessageType;
  * Asks for the first pages of a span.
  *
  * @param anchor the head to prove them against. With none, it asks for whatever the disk has
+ * @param batchBytes the answer ends with the page that passes this
  */
-record AskProof(long id, int log, Head anchor, Span span) implements Message {
+record AskProof(long id, int log, Head anchor, Span span, int batchBytes) implements Message {
   static AskProof read(ByteReader in) {
-    return new AskProof(in.fixed64(), Reporter.readNumber(in), Head.read(in), Span.read(in));
+    return new AskProof(
+        in.fixed64(),
+        Reporter.readNumber(in),
+        Head.read(in),
+        Span.read(in),
+        in.remaining() > 0 ? in.upTo(Prover.BATCH_BYTES) : Prover.BATCH_BYTES);
   }
 
   @Override
@@ -28,5 +34,6 @@ record AskProof(long id, int log, Head anchor, Span span) implements Message {
     out.number(log);
     anchor.write(out);
     span.write(out);
+    out.number(batchBytes);
   }
 }

@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.AnswerWindow;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Every;
@@ -105,6 +106,7 @@ final class PageSearches {
   private final Disk disk;
   private final ArchivedElsewhere elsewhere;
   private final Expiry expiry;
+  private final AnswerWindow window;
   private final Map<Long, Search> searches = new TreeMap<>();
 
   /** Their callers run only a few at a time. */
@@ -140,22 +142,23 @@ final class PageSearches {
     this.pages = pages;
     this.sources = sources;
     this.random = random;
+    window = peers.window();
     peers.on(MessageType.ASK_PROOF, AskProof::read, this::onAsk);
     peers.on(MessageType.PROOF, Proof::read, this::onProof);
   }
 
   /** Answers once, and never from within this call. */
   void find(Query query, Consumer<Found> done) {
-    begin(peers.self(), query, done);
+    begin(peers.self(), query, false, done);
   }
 
-  /** The same for upkeep, which a node that is behind puts off, though not for good. */
+  /**
+   * The same for upkeep, which a node that is behind or whose link is full puts off, though not for
+   * good.
+   */
   void findInSpareTime(Query query, Consumer<Found> done) {
-    if (sources.isBehind()) {
-      putOff.add(() -> find(query, done));
-    } else {
-      find(query, done);
-    }
+    putOff.add(() -> begin(peers.self(), query, true, done));
+    beginPutOff();
   }
 
   boolean hasSpareTime() {
@@ -165,11 +168,15 @@ final class PageSearches {
   /** Asks one holder alone for a page. */
   void findAt(int holder, Page page, Consumer<Found> done) {
     Span span = Span.pages(page.number(), page.number());
-    begin(holder, new Query(page.reporter(), page.head(), span, Reach.NOBODY, _ -> true), done);
+    begin(
+        holder,
+        new Query(page.reporter(), page.head(), span, Reach.NOBODY, _ -> true),
+        false,
+        done);
   }
 
-  private void begin(int first, Query query, Consumer<Found> done) {
-    var search = new Search(random.nextLong(), first, query, done);
+  private void begin(int first, Query query, boolean isUpkeep, Consumer<Found> done) {
+    var search = new Search(random.nextLong(), first, query, isUpkeep, done);
     searches.put(search.id, search);
     search.beginPass();
   }
@@ -190,10 +197,24 @@ final class PageSearches {
 
   void tick() {
     List.copyOf(searches.values()).forEach(Search::tick);
-    while (!putOff.isEmpty() && (!sources.isBehind() || leastUpkeep.isDue(clock.uptimeMillis()))) {
+    if (!putOff.isEmpty() && leastUpkeep.isDue(clock.uptimeMillis())) {
       putOff.remove().run();
     }
+    beginPutOff();
     waypoints.tick(clock.uptimeMillis());
+  }
+
+  private void beginPutOff() {
+    while (!putOff.isEmpty() && !sources.isBehind() && window.hasRoom(beginning())) {
+      putOff.remove().run();
+    }
+  }
+
+  /** The searches of upkeep that wait for this node's own disk, and may ask a holder next. */
+  private long beginning() {
+    return searches.values().stream()
+        .filter(it -> it.isUpkeep && it.waiting.containsKey(peers.self()))
+        .count();
   }
 
   private void onAsk(int peer, AskProof ask) {
@@ -227,16 +248,19 @@ final class PageSearches {
   }
 
   private void onProof(int peer, Proof proof) {
+    window.answered(peer, proof.id(), proof.pages().isEmpty() ? 0 : proof.bytes());
     Search search = searches.get(proof.id());
     if (search != null) {
       search.answered(peer, proof);
     }
+    beginPutOff();
   }
 
   private final class Search {
     private final long id;
     private final int first;
     private final Query query;
+    private final boolean isUpkeep;
     private final Consumer<Found> done;
     private final Deque<Supplier<List<Integer>>> groups = new ArrayDeque<>();
     private final Deque<Integer> unasked = new ArrayDeque<>();
@@ -253,9 +277,14 @@ final class PageSearches {
     private int passes;
     private int hedges;
     private long askedMillis;
+
+    /** How long the link may be busy with what had been asked for by the last question. */
+    private long drainMillis;
+
     private Waypoints.@Nullable Descent descent;
 
-    Search(long id, int first, Query query, Consumer<Found> done) {
+    Search(long id, int first, Query query, boolean isUpkeep, Consumer<Found> done) {
+      this.isUpkeep = isUpkeep;
       this.first = first;
       this.id = id;
       this.query = query;
@@ -341,7 +370,7 @@ final class PageSearches {
     private long patienceMillis() {
       return isRead()
           ? PATIENCE_MILLIS
-          : Math.clamp(Math.round(2 * answerMillis), PATIENCE_MILLIS, TIMEOUT_MILLIS);
+          : Math.clamp(Math.round(2 * answerMillis), PATIENCE_MILLIS, TIMEOUT_MILLIS) + drainMillis;
     }
 
     private void goDown(int peer, Head asked, Proof proof) {
@@ -398,19 +427,30 @@ final class PageSearches {
         if (peer == null) {
           unasked.addAll(groups.remove().get());
         } else if (waiting.putIfAbsent(peer, anchor) == null) {
-          peers.send(peer, new AskProof(id, query.log, anchor, query.span));
+          send(peer);
           askedMillis = clock.uptimeMillis();
           askedAtMillis.put((int) peer, askedMillis);
           left--;
         }
       }
-      if (left > 0 && (waiting.isEmpty() || clock.uptimeMillis() - askedMillis >= TIMEOUT_MILLIS)) {
+      if (left > 0
+          && (waiting.isEmpty()
+              || clock.uptimeMillis() - askedMillis >= TIMEOUT_MILLIS + drainMillis)) {
         if (passes < MAX_PASSES && !anchor.equals(anchorOfPass)) {
           beginPass();
         } else {
           finish(List.of());
         }
       }
+    }
+
+    private void send(int peer) {
+      int batchBytes = Prover.BATCH_BYTES;
+      if (isUpkeep && peer != peers.self()) {
+        drainMillis = window.asked(peer, id);
+        batchBytes = Math.min(batchBytes, window.batchBytes());
+      }
+      peers.send(peer, new AskProof(id, query.log, anchor, query.span, batchBytes));
     }
 
     /** Whether a client waits for it. */

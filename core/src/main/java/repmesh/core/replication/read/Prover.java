@@ -18,8 +18,8 @@ import repmesh.core.log.StoredPage;
  * anchor, so a page that is off that line can neither hide them nor stand in for them.
  */
 final class Prover {
-  /** An answer ends with the page that passes this. */
-  private static final int BATCH_BYTES = 256 << 10;
+  /** The most that may be asked for. */
+  static final int BATCH_BYTES = 256 << 10;
 
   /** Finding the first page takes about so many reads, so fewer would save little. */
   private static final int SLOW_BATCH_PAGES = 8;
@@ -164,7 +164,7 @@ final class Prover {
       run.add(next);
       bytes += Proof.bytesOf(next);
       boolean isSlow = run.size() >= SLOW_BATCH_PAGES && pages.shelf().isSlow();
-      if (bytes >= BATCH_BYTES || isSlow || ask.span().endsBy(next.page().header())) {
+      if (bytes >= ask.batchBytes() || isSlow || ask.span().endsBy(next.page().header())) {
         break;
       }
     }

@@ -50,7 +50,8 @@ class ProofTest {
 
   private Proof prove(int disk, Thief signer, Span span) {
     return new Prover(
-            new PageStore(mesh.node(disk).data()), new AskProof(0, 0, signer.head(), span))
+            new PageStore(mesh.node(disk).data()),
+            new AskProof(0, 0, signer.head(), span, Prover.BATCH_BYTES))
         .prove();
   }
 

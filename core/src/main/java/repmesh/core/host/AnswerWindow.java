@@ -1,0 +1,134 @@
+package repmesh.core.host;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/**
+ * Bounds the large answers that a node has asked for, to what its link brings in half a second and
+ * a round trip, and says how long they will take. A late answer counts too, since it shows best
+ * what the link can do.
+ *
+ * <p>It goes by the best rate of the last seconds, so liars cannot lower it by answering slowly.
+ */
+public final class AnswerWindow {
+  private static final long TARGET_MILLIS = 500;
+  private static final int LEAST_BYTES = 32 << 10;
+
+  /** A link that brings so much in that time needs no bound. */
+  private static final int MOST_BYTES = 2 << 20;
+
+  /** Smaller answers fill no link that a mesh can run on. */
+  private static final int LARGE_BYTES = 8 << 10;
+
+  private static final long REMEMBERED_MILLIS = 3 * Timing.PROMISE_MILLIS;
+  private static final int MOST_REMEMBERED = 1_024;
+
+  private record Question(int peer, long id) {}
+
+  /**
+   * @param receivedBytes of all large answers until then
+   * @param untilMillis an answer that has not come by then takes no more room
+   */
+  private record Asked(long atMillis, long receivedBytes, long untilMillis) {}
+
+  private record Rate(long atMillis, double bytesPerMilli) {}
+
+  private final Clock clock;
+  private final SequencedMap<Question, Asked> open = new LinkedHashMap<>();
+
+  /** Each is better than all later ones. */
+  private final Deque<Rate> rates = new ArrayDeque<>();
+
+  private long receivedBytes;
+
+  /** What the next answer is likely to have. After a rest that is unknown, so it begins slowly. */
+  private int likelyBytes = LEAST_BYTES;
+
+  private long lastAskedMillis;
+  private long roundTripMillis;
+
+  AnswerWindow(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** {@code transitMillis} is how long a small message takes over an idle link, one way. */
+  public void tick(long transitMillis) {
+    roundTripMillis = 2 * transitMillis;
+    long nowMillis = clock.uptimeMillis();
+    open.values().removeIf(it -> it.atMillis < nowMillis - REMEMBERED_MILLIS);
+    rates.removeIf(it -> it.atMillis < nowMillis - REMEMBERED_MILLIS);
+    if (lastAskedMillis < nowMillis - Timing.PROMISE_MILLIS) {
+      likelyBytes = Math.max(likelyBytes, LEAST_BYTES);
+    }
+  }
+
+  /**
+   * Returns how much longer to wait: twice what the link needs for this and the earlier answers.
+   */
+  public long asked(int peer, long id) {
+    long nowMillis = clock.uptimeMillis();
+    long busyMillis =
+        isWide()
+            ? 0
+            : Math.min(Timing.PROMISE_MILLIS, Math.round(2 * inFlightBytes(1) / bestRate()));
+    lastAskedMillis = nowMillis;
+    open.putLast(
+        new Question(peer, id),
+        new Asked(nowMillis, receivedBytes, nowMillis + TARGET_MILLIS + busyMillis));
+    if (open.size() > MOST_REMEMBERED) {
+      open.pollFirstEntry();
+    }
+    return busyMillis;
+  }
+
+  public void answered(int peer, long id, long bytes) {
+    Asked asked = open.remove(new Question(peer, id));
+    if (asked != null && bytes >= LARGE_BYTES) {
+      long nowMillis = clock.uptimeMillis();
+      receivedBytes += bytes;
+      likelyBytes = (int) Math.min(bytes, MOST_BYTES);
+      double rate = (receivedBytes - asked.receivedBytes) / (nowMillis - asked.atMillis + 1.0);
+      rates.removeIf(
+          it -> it.bytesPerMilli <= rate || it.atMillis < nowMillis - Timing.PROMISE_MILLIS);
+      rates.add(new Rate(nowMillis, rate));
+    } else if (asked != null && bytes > 0) {
+      likelyBytes /= 2;
+    }
+  }
+
+  /** Whether a large answer has lately come. Until then the link is only taken to be thin. */
+  public boolean isMeasured() {
+    return !rates.isEmpty();
+  }
+
+  /** Whether another question may be asked, besides so many that are about to be. */
+  public boolean hasRoom(long comingQuestions) {
+    return isWide() || inFlightBytes(comingQuestions) < bytes();
+  }
+
+  /** The most that one answer should have. It is near what the window takes it to have. */
+  public int batchBytes() {
+    return isWide() ? MOST_BYTES : Math.clamp(2L * likelyBytes, LARGE_BYTES, bytes());
+  }
+
+  private int bytes() {
+    return Math.clamp(
+        Math.round(bestRate() * (TARGET_MILLIS + roundTripMillis)), LEAST_BYTES, MOST_BYTES);
+  }
+
+  private boolean isWide() {
+    return bytes() == MOST_BYTES;
+  }
+
+  private double bestRate() {
+    return rates.isEmpty() ? (double) LEAST_BYTES / TARGET_MILLIS : rates.getFirst().bytesPerMilli;
+  }
+
+  private long inFlightBytes(long moreQuestions) {
+    long nowMillis = clock.uptimeMillis();
+    long questions = open.values().stream().filter(it -> it.untilMillis > nowMillis).count();
+    return (questions + moreQuestions) * likelyBytes;
+  }
+}
