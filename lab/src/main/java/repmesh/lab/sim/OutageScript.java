@@ -49,13 +49,13 @@ final class OutageScript {
       int millis = run.random().nextInt(2_000);
       run.inject(
           "slow all disks by " + millis + " ms",
-          () -> honest.forEach(seat -> slowDisks(seat, millis)));
+          () -> world.seats().forEach(seat -> slowDisks(seat, millis)));
       cast.tell(honest, kind, prefix, ScriptSeats.BARE);
       Predicate<SimulatedMachine> shows =
           seat -> (seat.core().decide(prefix).state() == State.BLOCK) == (kind == Kind.ATTACK);
       var _ = world.timeline().runUntil(() -> honest.stream().anyMatch(shows), READY_MILLIS);
       cast.losePower(world.seats());
-      honest.forEach(seat -> slowDisks(seat, 0));
+      world.seats().forEach(seat -> slowDisks(seat, 0));
       cast.pass(1_000, 30_000);
       cast.start(cast.liars());
       cast.start(honest.subList(cast.spare(), honest.size()));
@@ -223,8 +223,8 @@ final class OutageScript {
   }
 
   private static void slowDisks(SimulatedMachine seat, int millis) {
-    seat.disk().setSlower(millis);
-    seat.keyFolder().history().setSlower(millis);
+    seat.disk().delayEverySync(millis);
+    seat.keyFolder().history().delayEverySync(millis);
   }
 
   private boolean isIdle(SimulatedMachine seat) {

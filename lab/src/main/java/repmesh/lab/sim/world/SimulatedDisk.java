@@ -59,6 +59,7 @@ public final class SimulatedDisk implements Disk, SegmentLog {
   private long appended;
   private long lostMillis = -1;
   private int slowerMillis;
+  private int leastSyncMillis;
   private boolean full;
   private @Nullable String failure;
   private final SimulatedRunFiles runs = new SimulatedRunFiles();
@@ -134,7 +135,7 @@ public final class SimulatedDisk implements Disk, SegmentLog {
 
   /** Neither full nor slow. */
   public boolean isSound() {
-    return !full && slowerMillis == 0;
+    return !full && slowerMillis == 0 && leastSyncMillis == 0;
   }
 
   /** While it is full, writes stay in the cache and no sync completes. */
@@ -148,6 +149,11 @@ public final class SimulatedDisk implements Disk, SegmentLog {
 
   public void setSlower(int millis) {
     slowerMillis = millis;
+  }
+
+  /** Every sync takes so much longer, and no write reaches the medium without one. */
+  public void delayEverySync(int millis) {
+    leastSyncMillis = millis;
   }
 
   /** Loses each page and each named value with the given odds. */
@@ -214,7 +220,7 @@ public final class SimulatedDisk implements Disk, SegmentLog {
   void crash(boolean powerLost) {
     waiters.clear();
     failure = null;
-    double odds = random.nextBoolean() ? 1 : random.nextDouble();
+    double odds = random.nextBoolean() || leastSyncMillis > 0 ? 1 : random.nextDouble();
     loseUnsynced(odds);
     if (powerLost) {
       flush(writes);
@@ -265,7 +271,7 @@ public final class SimulatedDisk implements Disk, SegmentLog {
     var waiter = new Waiter(covered, done);
     waiters.add(waiter);
     int tookMillis = 1 + random.nextInt(world.physics().syncMillis() + slowerMillis);
-    machine.after(waitMillis + tookMillis, () -> synced(covered));
+    machine.after(waitMillis + leastSyncMillis + tookMillis, () -> synced(covered));
   }
 
   private void synced(long covered) {
