@@ -29,6 +29,7 @@ It could hold out until too few seats are left for there to have been a certific
 - At first a seat with a failed data folder could not vote. `SeatsThatCannotWriteTest` demands that full disks stop no block, so there the note is enough.
 - At first a timer let go of everything after 10 s. A slow fetch outlasts any timer, so it now spares what the evidence bears out.
 - That kept a mesh stale in 2 of 8 seeds: one seat recalled a newer clear of a prefix that was lifted already, for which nobody claims a wait. Such a clear changes no answer, and is let go.
+- The first scenario passed with the bug planted again. A slow simulated disk still had quick syncs, and a power cut left it some unsynced writes. Without either, 4 of 12 seeds catch it.
 - One value for all notes would be written whole for each claim: half a megabyte, several times a second, in a burst. So each claim has a value of its own, which is used again.
 
 ## What is left
@@ -40,3 +41,12 @@ It could hold out until too few seats are left for there to have been a certific
 ## Cost
 
 One sync in each folder, at the same time, between a claim and the heartbeat that endorses it. The block is enforced as `local` meanwhile, and a lift is later by as much. A note is as large as its claim's new quorums.
+
+Seven cores in simulated time, 100 blocks each, from the posts until all say `block`. No large mesh has been timed.
+
+| a sync takes, ms | 2 | 20 | 200 | 500 |
+|---|--:|--:|--:|--:|
+| before, mean / worst | 516 / 810 | 531 / 830 | 658 / 1,020 | 973 / 1,260 |
+| after | 516 / 810 | 531 / 850 | 973 / 1,360 | 1,461 / 1,770 |
+
+A vote that misses a heartbeat waits for the next, so the mean can rise by more than the sync.

@@ -26,7 +26,7 @@ import repmesh.node.store.FileDisk;
 
 /** A sync means the same on the real disk and the simulated one, or seeds would prove nothing. */
 class DiskContractTest {
-  private record Left(List<Integer> records, boolean hasValue) {
+  record Left(List<Integer> records, boolean hasValue) {
     static Left on(Disk disk, SegmentLog log) {
       var records = new ArrayList<Integer>();
       log.replay(record -> records.add((int) record[0]));
