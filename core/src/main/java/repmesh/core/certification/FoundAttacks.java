@@ -137,6 +137,8 @@ public final class FoundAttacks {
     Found renewal = renewals.get(prefix);
     long liftedMillis = origins.liftedUntilMillis(prefix);
     if (renewal != null && renewal.quorumMillis <= liftedMillis) {
+      // It decides nothing now, and is tallied again before it is claimed.
+      renewals.put(prefix, renewal.with(renewal.quorumMillis, renewal.origin, weighing));
       tallies.alertAfter(prefix, Stance.ATTACK, liftedMillis);
     } else if (inEvidence(prefix) != null || origins.hasUncertifiedLift(prefix)) {
       file(prefix, tallies.quorumMillis(prefix, Stance.ATTACK));

@@ -485,6 +485,7 @@ public final class Decisions {
     change(
         prefix,
         () -> {
+          repeats.cleared(prefix, quorumMillis -> policy.lifts(prefix, quorumMillis));
           reviewPooled(prefix, isTallied);
           long clearMillis = certification.certified(prefix).clearMillis();
           repeats.cleared(prefix, quorumMillis -> quorumMillis < clearMillis);

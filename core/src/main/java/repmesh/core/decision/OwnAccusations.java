@@ -73,7 +73,7 @@ final class OwnAccusations {
     tables = List.of(certain, likely, possible, suspected);
   }
 
-  /** Each prefix must then be given to {@link #applyLifts}. */
+  /** Each prefix that it blocks or limits must then be given to {@link #applyLifts}. */
   void follow(Interventions next) {
     policy = next;
   }
@@ -189,6 +189,7 @@ final class OwnAccusations {
                 }
               });
     }
+    applyLifts(prefix);
     likely.watched(prefix, clock.uptimeMillis());
   }
 

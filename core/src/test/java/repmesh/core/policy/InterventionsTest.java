@@ -301,6 +301,14 @@ class InterventionsTest {
   }
 
   @Test
+  void aLiftedAccusationDoesNotBlockOnceItsPrefixIsWatched() {
+    say(OWN, 80, 0);
+    operators.publish(joint(LIFT, OWN.toString(), 120 * MINUTE), joint(PROMOTE, "9 sites", MINUTE));
+    say(OWN, 19, seatsOfSites(3));
+    assertThat(mesh.node(0).stateOf(OWN)).isEqualTo(State.WATCH);
+  }
+
+  @Test
   void aPauseThatWasDraftedEarlierHoldsBackAnAccusationThatGotItsWatchSince() {
     say(OWN, 80, 0);
     SignedChange pause = joint(PAUSE, "*", MINUTE);
