@@ -260,6 +260,10 @@ Folders:
 
 - [Attacking the handover and the upgrade on real processes](attacking-the-handover.md)
 
+**Credibility**
+
+- [The most that f seats can cost within their quota](what-liars-cost.md)
+
 **Sensors**
 
 - [The sensor, the enforcers and the console, tried again](edges-tried-again.md)

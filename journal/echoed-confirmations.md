@@ -34,6 +34,8 @@ One pair of worlds shows where a bound must lie, among 11. Three seats confirm 6
 - A bare quorum no longer sinks a liar at once if one of its seats has confirmed 16 of its verdicts for each lie. The single confirmers' rule then charges it less, and forgets sooner.
 - A prefix on which a quorum finds errors keeps its confirmers for 25 minutes.
 
+`arena --nodes 50 --seeds 1` gives the same tables as before for `attacks`, `camouflage`, `errors`, `caught` and `sparse`. In `lever`, where only errors are confirmed, the honest mean rose from 0.966 to 0.974 at worst. Nothing was run among 500, and the CPU among 3,000 was not measured.
+
 ## Left
 
 - Liars can split their own errors between the two prompt rules, of which only the larger debt stands.

@@ -29,7 +29,7 @@ The first try found nothing. It used pages that were four minutes old, with a li
 A node now asks as soon as its covered time is overdue. Asking is no help against an expired page, so of equal times a seat prefers a ceiling that lists no more than it would.
 To prefer the ceiling that most seats name was considered. It would keep an idle mesh on a ceiling that a wiped node can never hold.
 
-**Not tried:** a private ceiling with a strictly better time, because a second liar gives the victim a new page with it each time; and any mesh of over 16 seats.
+**Tried later, with no harm:** a private ceiling with a strictly better time, because a second liar gives the victim a new page with it each time. That was 11 seats with just W honest ones running, in three rhythms (`LyingCeilingsTest`). **Not tried:** any mesh of over 16 seats.
 
 ### On real processes
 

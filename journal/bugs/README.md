@@ -290,6 +290,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [broad-rule-accuses](broad-rule-accuses.md)
 - [burst-hides-all-scans](burst-hides-all-scans.md)
 - [burst-repeats-verdicts](burst-repeats-verdicts.md)
+- [busy-seat-ends-quorum-in-a-cut](busy-seat-ends-quorum-in-a-cut.md)
 - [busy-server-is-a-guesser](busy-server-is-a-guesser.md)
 - [buy-back-weight](buy-back-weight.md)
 - [cap-counts-pieces-twice](cap-counts-pieces-twice.md)
@@ -297,8 +298,10 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [cdn-accused-by-raw-rule](cdn-accused-by-raw-rule.md)
 - [Saving and counting votes made a late mesh later](certificates-cost-twice.md)
 - [A change during `roster publish` was voided in silence](change-during-roster-publish.md)
+- [claims-have-their-own-sync](claims-have-their-own-sync.md)
 - [clocks-ahead](clocks-ahead.md)
 - [clocks-minutes-ahead](clocks-minutes-ahead.md)
+- [closed-log-disputed](closed-log-disputed.md)
 - [closing-revives-lifted-block: a node that had missed a change took its history in two parts](closing-revives-lifted-block.md)
 - [cold-search-stalls-core: a search of old days held up the core](cold-search-stalls-core.md)
 - [confirmations-dropped](confirmations-dropped.md)
@@ -355,10 +358,14 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [flagless-first-keepalives](flagless-first-keepalives.md)
 - [flagless-keepalives](flagless-keepalives.md)
 - [flood](flood.md)
+- [After new keys, a flooder kept its weight and made all nodes stale](flooder-after-key-rotation-stales-all.md)
 - [floor-by-operators-clock](floor-by-operators-clock.md)
 - [flow-sampling](flow-sampling.md)
 - [followed-pipe-ends](followed-pipe-ends.md)
 - [followed-pipe-keeps-no-outbox](followed-pipe-keeps-no-outbox.md)
+- [force-after-expiry-loses-entries](force-after-expiry-loses-entries.md)
+- [force-after-expiry-never-ends](force-after-expiry-never-ends.md)
+- [forced-roster-unreadable](forced-roster-unreadable.md)
 - [forged-old-mark: a thief with most witnesses forged an old log at the upgrade](forged-old-mark.md)
 - [forged-scan](forged-scan.md)
 - [forgotten-seal](forgotten-seal.md)
@@ -366,8 +373,10 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [fork-alert-waits-an-hour](fork-alert-waits-an-hour.md)
 - [fork-lifts-waiting-renewal](fork-lifts-waiting-renewal.md)
 - [fork-loses-a-lift](fork-loses-a-lift.md)
+- [fork-stalls-a-forced-roster](fork-stalls-a-forced-roster.md)
 - [fresh-before-refill](fresh-before-refill.md)
 - [fresh-in-a-late-rig: the judge owed blocks by a stale node's weights](fresh-in-a-late-rig.md)
+- [fresh-keeps-cleared-block: new clears waited unseen behind a flood](fresh-keeps-cleared-block.md)
 - [fresh-mesh-cannot-read: a fresh mesh could not read what it had acknowledged](fresh-mesh-cannot-read.md)
 - [fresh-node-lacks-reblocked](fresh-node-lacks-reblocked.md)
 - [fresh-while-core-hangs: the API went by the core's last word](fresh-while-core-hangs.md)
@@ -394,6 +403,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [A compressed log cost the next file's first record](gzip-rotation-skips-a-line.md)
 - [half-marked-page-bars-repaired: a retired liar kept nodes from saying `repaired`](half-marked-page-bars-repaired.md)
 - [half-proven-lift-stalls-mesh](half-proven-lift-stalls-mesh.md)
+- [handover-strands-acknowledged](handover-strands-acknowledged.md)
 - [heal-ends-read-early](heal-ends-read-early.md)
 - [heal-pauses-older-block](heal-pauses-older-block.md)
 - [heal-stops-writes](heal-stops-writes.md)
@@ -429,11 +439,13 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [last-witness-punished](last-witness-punished.md)
 - [A pause at a retirement left a log without an end](late-farewell-bars-log.md)
 - [late-logged-verdict-not-local](late-logged-verdict-not-local.md)
+- [late-page-doubles-retry](late-page-doubles-retry.md)
 - [One record before the sampling rate hid a flood](late-rate-hides-flood.md)
 - [late-records-repeat-verdicts](late-records-repeat-verdicts.md)
 - [A late renewal undid a removal](late-renewal-undoes-removal.md)
 - [liar-says-it-slept](liar-says-it-slept.md)
 - [liar-splits-a-lift](liar-splits-a-lift.md)
+- [Liars and one slow seat slowed the liars' own scoring](liars-lengthen-gap.md)
 - [lift-missed-after-outage](lift-missed-after-outage.md)
 - [lifted-block-returns-in-pause](lifted-block-returns-in-pause.md)
 - [lifted-local-returns-at-restart](lifted-local-returns-at-restart.md)
@@ -455,7 +467,9 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [lookup-outlives-outage](lookup-outlives-outage.md)
 - [lost-disk-hides-policy](lost-disk-hides-policy.md)
 - [lost-marks-forgotten: a second start forgot that the marks had been lost](lost-marks-forgotten.md)
+- [many-gaps-are-never-given-up](many-gaps-are-never-given-up.md)
 - [many-lifts-late](many-lifts-late.md)
+- [many-lifts-make-all-stale: lifts were admitted faster than they could be certified](many-lifts-make-all-stale.md)
 - [marked-page-lost: a liar's page and a power cut keep the mesh stale](marked-page-lost.md)
 - [meter-leaks](meter-leaks.md)
 - [missing-field-accuses](missing-field-accuses.md)
@@ -483,6 +497,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [new-life-loses-renewals](new-life-loses-renewals.md)
 - [new-life-loses-waiting-lifts](new-life-loses-waiting-lifts.md)
 - [new-options-then-kill-posts-twice](new-options-then-kill-posts-twice.md)
+- [new-proof-drops-saved-blocks](new-proof-drops-saved-blocks.md)
 - [nfdump-double-count](nfdump-double-count.md)
 - [nfdump-json-taken-for-repeat](nfdump-json-taken-for-repeat.md)
 - [nfdump-mixed-rates](nfdump-mixed-rates.md)
@@ -510,6 +525,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [one-archive-excuses-repair: one archive passed for three copies](one-archive-excuses-repair.md)
 - [one-connection-counts-twice](one-connection-counts-twice.md)
 - [one-fast-clock-among-reset](one-fast-clock-among-reset.md)
+- [In a new mesh, a flooder kept its weight and made all nodes stale](one-flooder-stales-new-mesh.md)
 - [one-new-key-ends-read: a new key among cut-off seats ended its old log early](one-new-key-ends-read.md)
 - [one-session-is-many-logins](one-session-is-many-logins.md)
 - [one-slow-clock-sets-time](one-slow-clock-sets-time.md)
@@ -519,6 +535,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [order-still-matters](order-still-matters.md)
 - [outage-at-high-port](outage-at-high-port.md)
 - [outage-drops-neighbours-verdict](outage-drops-neighbours-verdict.md)
+- [outage-skips-busy-logs](outage-skips-busy-logs.md)
 - [outbox-ignores-new-allow](outbox-ignores-new-allow.md)
 - [outcome-counts-twice](outcome-counts-twice.md)
 - [outcomes-block-renewal](outcomes-block-renewal.md)
@@ -544,8 +561,10 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [A proxy that shares one connection hid replicas](pooled-proxy-hides-replicas.md)
 - [A proof with another line ending is refused](poor-refusals.md)
 - [power-cut-logs-twice](power-cut-logs-twice.md)
+- [power-cut-loses-certified-block](power-cut-loses-certified-block.md)
 - [power-cut-rewinds-list](power-cut-rewinds-list.md)
 - [power-cut-strands-bans](power-cut-strands-bans.md)
+- [power-cut-takes-certified-block](power-cut-takes-certified-block.md)
 - [power-cut-then-rotation-skips](power-cut-then-rotation-skips.md)
 - [Three liars could hide an entry from a search](prefix-search.md)
 - [progress-in-every-claim](progress-in-every-claim.md)
@@ -564,6 +583,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [read-error-deletes-journal: a passing read error deleted an intact journal](read-error-deletes-journal.md)
 - [The allows of a removed key came back](readded-key-allows-return.md)
 - [readers-stall-core](readers-stall-core.md)
+- [readers-stall-the-core, readers-stop-a-pause, readers-stop-a-lift](readers-stall-the-core.md)
 - [ready-but-not-writable](ready-but-not-writable.md)
 - [ready-then-503](ready-then-503.md)
 - [rebuilt-node-drops-allowed](rebuilt-node-drops-allowed.md)
@@ -620,6 +640,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [retries-spend-the-budget](retries-spend-the-budget.md)
 - [reweigh-unmarks-waiting-lift](reweigh-unmarks-waiting-lift.md)
 - [rig-falls-behind: the rig's test fails on a full machine (open)](rig-falls-behind.md)
+- [rig-restart-missing: the rig's seats acknowledged a page that they never heard](rig-restart-missing.md)
 - [right-repeat-punished](right-repeat-punished.md)
 - [rights-late](rights-late.md)
 - [ring-certifies-nothing](ring-certifies-nothing.md)
@@ -637,10 +658,12 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [sample-ack: an island of under half could acknowledge](sample-ack.md)
 - [sampled-spray-is-a-stream](sampled-spray-is-a-stream.md)
 - [saved-debt-ends-block](saved-debt-ends-block.md)
+- [saved-list-cut](saved-list-cut.md)
 - [Seats that were put off counted at once](schedule-seats-count-at-once.md)
 - [search-complete-in-a-cut: a search ended where the node had stopped hearing](search-complete-in-a-cut.md)
 - [search-gives-other-entries: a search gave pages of another branch](search-gives-other-entries.md)
 - [The disk was searched again for each late outcome](searches-back-to-back.md)
+- [seat-date-after-new-keys-stops-mesh](seat-date-after-new-keys-stops-mesh.md)
 - [second-outage-revives-blocks](second-outage-revives-blocks.md)
 - [second-renewal-ends-allow](second-renewal-ends-allow.md)
 - [sensor-hangs-in-an-answer](sensor-hangs-in-an-answer.md)
@@ -719,6 +742,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [unreadable-passes-for-searched: a search and a repair took unreadable pages for absent](unreadable-passes-for-searched.md)
 - [A failed renewal undid removals in a policy that was over half full](unrenewed-removals.md)
 - [unsaved-claims-void-history](unsaved-claims-void-history.md)
+- [unsynced-vote-forgotten](unsynced-vote-forgotten.md)
 - [until-lags-at-size](until-lags-at-size.md)
 - [A crash in the upgrade could leave seats without marks (refuted)](upgrade-crash-loses-marks.md)
 - [upgrade-hides-pages-before-split: after the upgrade, the entries before a split stayed unreadable](upgrade-hides-pages-before-split.md)
@@ -726,6 +750,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [An upgrade waited for the founders](upgrade-needs-founders.md)
 - [An upgrade shortened blocks](upgrade-shortens-blocks.md)
 - [An upgrade after new keys waited for every seat](upgrade-stale-after-new-keys.md)
+- [upgrade-stays-stale: no way out for a block that came during the stop](upgrade-stays-stale.md)
 - [verify-ignores-threshold](verify-ignores-threshold.md)
 - [verify-skips-a-mark](verify-skips-a-mark.md)
 - [A change that a roster had voided was confirmed](voided-change-confirmed.md)
@@ -738,6 +763,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [weightless-seats-certify](weightless-seats-certify.md)
 - [weightless-seats-set-time](weightless-seats-set-time.md)
 - [why-at-differs](why-at-differs.md)
+- [why-at-invents-a-block, why-at-denies-a-watch: `why --at` took a guess for a fact](why-at-invents-a-block.md)
 - [why-incomplete: `why` could miss a block's accusers](why-incomplete.md)
 - [why-trusts-failed-disk: a holder that could not read called its scan complete](why-trusts-failed-disk.md)
 - [A range that did not fit held up those that did](wide-range-holds-up-expansion.md)

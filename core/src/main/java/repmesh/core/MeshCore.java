@@ -707,8 +707,7 @@ public final class MeshCore {
     handover.tick();
     storedLogs.tick(handover.laggingLogs());
     pageIndex.tick();
-    lateOutcomes.tick(
-        condition() == Condition.FRESH, gossip.isBehind(), gossip.congestedGapMillis() > 0);
+    lateOutcomes.tick(condition() == Condition.FRESH, gossip.isBehind(), gossip::spares);
     inquiries.tick(condition() == Condition.FRESH);
     storedLogs.expire(
         Math.min(

@@ -42,6 +42,7 @@ final class Congestion {
   private long delayMillis;
   private long gapMillis;
   private long idleMillis;
+  private boolean areMostShort;
 
   void heard(int seat, long transitMillis, GossipSection said) {
     if (Reporter.isGuest(seat)) {
@@ -84,10 +85,12 @@ final class Congestion {
     heldMillis = heldAfter(passedMillis, framesWait && newsWaits ? MOST_MILLIS : ownMillis);
     long millis = ownMillis > STALE_MILLIS ? Math.max(ownMillis, heldMillis) : heldMillis;
     reportedMillis = millis > USUAL_MILLIS ? millis : 0;
+    long byMostMillis = reportedBy(Quorums.majority(roster), roster, isHeard);
+    areMostShort = byMostMillis > 0;
     delayMillis =
         Math.max(
             Math.min(reportedBy(roster.liarsAtMost() + 1, roster, isHeard), STALE_MILLIS),
-            reportedBy(Quorums.majority(roster), roster, isHeard));
+            byMostMillis);
     long freshGapMillis =
         Math.min(GAPS_PER_DELAY * lateMillis(), Timing.congestedPageMillis(roster.seatCount()));
     long moreMillis = GAPS_PER_DELAY * Math.max(0, delayMillis - STALE_MILLIS);
@@ -119,6 +122,14 @@ final class Congestion {
   /** 0 while the mesh keeps up. */
   long gapMillis() {
     return gapMillis;
+  }
+
+  /**
+   * Whether work for that seat should wait. While only a minority is late, which liars can make up,
+   * a node that keeps up spares those seats alone.
+   */
+  boolean spares(int seat) {
+    return gapMillis > 0 && (areMostShort || reportedMillis > 0 || reports.containsKey(seat));
   }
 
   /** Whether most seats report a delay with which the mesh is stale. */

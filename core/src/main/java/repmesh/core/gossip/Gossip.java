@@ -248,6 +248,11 @@ public final class Gossip {
     return logs.congestion().gapMillis();
   }
 
+  /** Whether upkeep should go slowly for that seat's sake. If for its own, it should for all. */
+  public boolean spares(int seat) {
+    return logs.congestion().spares(seat);
+  }
+
   /** The delay that this node reports, or 0 if it keeps up. */
   public long reportedDelayMillis() {
     return logs.congestion().reportedMillis();

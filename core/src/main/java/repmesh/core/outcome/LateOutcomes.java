@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,8 @@ import repmesh.core.wire.MessageType;
 /**
  * Follows the outcomes in force, searches this disk for them, and reads every seat's finds. So a
  * verdict is scored everywhere if one honest seat has its page. It works only while the node is
- * fresh, and only once a second while it is behind or the mesh is congested.
+ * fresh, and only once a second while it is behind or most of the mesh is congested. A few late
+ * seats are asked once a second between them.
  */
 public final class LateOutcomes {
   private static final int ASKS_PER_ROUND = 16;
@@ -86,6 +88,7 @@ public final class LateOutcomes {
   private final LineProofs proofs;
   private final SavedVotes savedVotes;
   private final Every whileBehind = new Every(1_000);
+  private final Every ofLateSeats = new Every(1_000);
   private final Int2ObjectMap<ListReader> readers = new Int2ObjectOpenHashMap<>();
 
   /** The seats that have told of finds which are not read yet. */
@@ -154,8 +157,9 @@ public final class LateOutcomes {
     search.examine(page);
   }
 
-  public void tick(boolean isFresh, boolean isBehind, boolean isCongested) {
+  public void tick(boolean isFresh, boolean isBehind, IntPredicate isSpared) {
     long nowMillis = clock.nowMillis();
+    boolean isCongested = isSpared.test(peers.self());
     savedVotes.tick();
     freshSinceMillis = isFresh ? Math.min(freshSinceMillis, nowMillis) : Long.MAX_VALUE;
     if (!isFresh) {
@@ -181,7 +185,7 @@ public final class LateOutcomes {
     proofs.tick();
     if (isRound) {
       countedMillis = nowMillis;
-      ask(isCongested);
+      ask(isCongested, isSpared);
       searchedMillis =
           Quorums.reachedBy(
               Quorums.wide(membership.inForce()),
@@ -247,7 +251,7 @@ public final class LateOutcomes {
    * Those that have waited longest go first, so liars only take their turns. A seat that has been
    * found wrong is dialled before the others, since it holds its right verdicts too.
    */
-  private void ask(boolean isCongested) {
+  private void ask(boolean isCongested, IntPredicate isSpared) {
     owedPages =
         Math.max(0, owedPages - (isCongested ? CONGESTED_PAGES_PER_ROUND : PAGES_PER_ROUND));
     if (owedPages > 0 || proofs.isFull()) {
@@ -265,6 +269,11 @@ public final class LateOutcomes {
     int asks = isCongested ? CONGESTED_ASKS_PER_ROUND : ASKS_PER_ROUND;
     int dials = isCongested ? 1 : NEW_LINKS_PER_ROUND;
     for (ListReader reader : due) {
+      if (!isCongested
+          && isSpared.test(reader.seat())
+          && (asks <= 0 || !ofLateSeats.isDue(uptimeMillis))) {
+        continue;
+      }
       // Its relay may have dropped the last question.
       if (reader.wasAskedInVain()) {
         if ((peers.isUp(reader.seat()) ? asks-- : dials--) > 0) {

@@ -100,6 +100,43 @@ class LyingCeilingsTest {
     }
   }
 
+  /**
+   * Just W honest seats run. One liar gives its pages to the victim alone, and the other shows the
+   * victim ceilings that list them, which so have a better time there than any honest one.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4_000, 9_000})
+  void norOneThatAlsoListsPagesThatThisSeatAloneWasGiven(int savingMillis) {
+    var story = new Story(11, 1, RULES);
+    Liar liar = story.capture(10);
+    TestMesh mesh = story.mesh;
+    MeshCore victim = mesh.node(0).core();
+    List.of(7, 8).forEach(seat -> mesh.node(seat).kill());
+    mesh.run(Timing.PROMISE_MILLIS);
+    mesh.filter((from, to, _) -> from != 10 && (from != 9 || to == 0));
+    long turn = mesh.nowMillis() / Ceilings.TURN_MILLIS;
+    int shown = 0;
+
+    for (int beat = 0; beat < 400; beat++) {
+      mesh.node(9).post(null, Story.verdict(Kind.ATTACK, Story.prefix(beat)));
+      mesh.await(2_000, () -> victim.silenceMillis(0) > Timing.HEARTBEAT_MILLIS / 3);
+      long lastTurn = (mesh.nowMillis() + Timing.SPREAD_MILLIS) / Ceilings.TURN_MILLIS;
+      turn = Math.max(turn, (mesh.nowMillis() - savingMillis) / Ceilings.TURN_MILLIS);
+      while (turn < lastTurn && Ceilings.makerOf(turn, mesh.founders().roster()) != liar.seat()) {
+        turn++;
+      }
+      if (turn < lastTurn && beat % 50 >= savingMillis / 300) {
+        var lastPages = new long[11 + ++shown % 3];
+        Arrays.setAll(lastPages, log -> log < 11 ? victim.lastPage(log).number() : 0);
+        showCeiling(liar, 0, new Ceiling(lastPages).section(turn++, null));
+      }
+      mesh.run(200);
+      assertThat(mesh.nodes().subList(0, 7)).as("in beat %d", beat).allMatch(Story::isFresh);
+    }
+    assertThat(shown).isGreaterThan(10);
+    assertThat(victim.lastPage(9).number()).isGreaterThan(50);
+  }
+
   private static void letTheStartExpire(Story story) {
     story.mesh.run(RULES.memoryMillis() + 120_000);
   }

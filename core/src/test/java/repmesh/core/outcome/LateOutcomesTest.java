@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,12 +13,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.MeshCore;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.credibility.JudgedVerdict;
 import repmesh.core.credibility.LateOutcome;
 import repmesh.core.evidence.Stance;
 import repmesh.core.gossip.PageSigner;
+import repmesh.core.host.Timing;
 import repmesh.core.log.LogRetention;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageStore;
@@ -61,15 +65,18 @@ class LateOutcomesTest {
     assertThat(credibility(mesh.node(3), 0)).isLessThan(0.1);
   }
 
-  @Test
-  void aCongestedMeshReadsFindsSlowlyButToTheirEnd() {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void lateSeatsReadAndAreReadSlowlyButToTheEnd(int seat) {
     post(0, Kind.ATTACK, 0, 60);
     mesh.nodes().subList(4, 6).forEach(node -> node.takeForEachFrame(200));
-    TestNode reader = mesh.node(3);
+    TestNode reader = mesh.node(seat);
     mesh.await(MINUTE, () -> reader.core().status().sync().congestedGapMillis() > 0);
     var asks = new AtomicInteger();
-    mesh.filter((from, _, frame) -> {
-      asks.addAndGet(from == 3 && MessageType.of(frame) == MessageType.ASK_FINDS ? 1 : 0);
+    mesh.filter((from, to, frame) -> {
+      boolean isSpared = from >= 4 || to >= 4;
+      asks.addAndGet(
+          from == seat && isSpared && MessageType.of(frame) == MessageType.ASK_FINDS ? 1 : 0);
       return true;
     });
     publish(false, 0, 60);
@@ -80,7 +87,33 @@ class LateOutcomesTest {
       assertThat(asks.get()).isLessThanOrEqualTo(4);
     }
     assertThat(reader.core().status().sync().congestedGapMillis()).isPositive();
-    mesh.await(MINUTE, () -> owes(reader, 0, 60));
+    mesh.await(MINUTE, () -> owes(mesh.node(3), 0, 60));
+  }
+
+  /** One of the two may be a liar, who only says that it is late. */
+  @Test
+  void twoLateSeatsOfSixDoNotSlowTheReadingOfTheOthers() {
+    post(0, Kind.ATTACK, 0, 60);
+    mesh.nodes().subList(4, 6).forEach(node -> node.takeForEachFrame(200));
+    TestNode reader = mesh.node(3);
+    mesh.await(MINUTE, () -> reader.core().status().sync().congestedGapMillis() > 0);
+    var askedMillis = new ArrayList<Long>();
+    mesh.filter((from, to, frame) -> {
+      if (from == 3 && to < 4 && MessageType.of(frame) == MessageType.ASK_FINDS) {
+        askedMillis.add(mesh.nowMillis());
+      }
+      return true;
+    });
+
+    publish(false, 0, 60);
+    mesh.await(2 * MINUTE, () -> owes(reader, 0, 60));
+
+    assertThat(IntStream.range(1, askedMillis.size()))
+        .as("rounds of asking under a second apart")
+        .anyMatch(i -> {
+          long apartMillis = askedMillis.get(i) - askedMillis.get(i - 1);
+          return apartMillis >= Timing.TICK_MILLIS / 2 && apartMillis < 500;
+        });
   }
 
   @Test
