@@ -14,10 +14,17 @@ import tools.jackson.databind.JsonNode;
 final class AllowedNetworks {
   private String policyTag = "";
   private List<JsonNode> policy = List.of();
+  private boolean isStale;
+
+  /** Whether the last answer came from a node that may lack allows, as after a lost disk. */
+  boolean isStale() {
+    return isStale;
+  }
 
   /** Each network, with the reason. */
   Map<String, String> fetch(NodeClient node) throws IOException, InterruptedException {
     JsonNode answer = node.getJson("/v1/policy?unless=" + policyTag);
+    isStale = answer.path("stale").asBoolean(false);
     if (answer.has("entries")) {
       policyTag = answer.required("tag").asString();
       policy =

@@ -323,6 +323,10 @@ public final class FeedCommand implements Callable<Integer> {
       return;
     }
     String time = client.getJson("/v1/status").required("mesh_time").asString();
+    String ended =
+        allowed.isStale()
+            ? "This node no longer knows of its allow. It is not fresh, so the allow may still be in force."
+            : "Its allow has ended.";
     emit(
         Stream.concat(toldAllowed.stream(), reasons.keySet().stream())
             .filter(network -> toldAllowed.contains(network) != reasons.containsKey(network))
@@ -330,8 +334,9 @@ public final class FeedCommand implements Callable<Integer> {
                 line("allow", name)
                     .put("prefix", network)
                     .put("allowed", reasons.containsKey(network))
+                    .put("stale", allowed.isStale())
                     .put("time", time)
-                    .put("reason", reasons.getOrDefault(network, "Its allow has ended.")))
+                    .put("reason", reasons.getOrDefault(network, ended)))
             .toList(),
         name,
         sender);

@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -23,6 +24,10 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Sends lines as in RFC 5424. Over TCP, a line break ends each. Syslog has no acknowledgements, and
  * a failure shows only after the lines that it cost, so the recent ones are kept and sent again.
+ *
+ * <p>A collector may close idle connections, and must not get the same lines for ever. A proxy with
+ * nobody behind it closes in the same good order, once it has stopped dialling. Only a busy
+ * connection tells them apart: the collector keeps it open, and the proxy does not.
  */
 final class SyslogSender implements AutoCloseable {
   /** The facility local0, and the severity notice. */
@@ -38,6 +43,13 @@ final class SyslogSender implements AutoCloseable {
   private static final Duration UDP_DOUBT = Duration.ofSeconds(10);
 
   private static final Duration LEAST_IDLE = Duration.ofSeconds(5);
+
+  /** No proxy dials for longer: Linux gives up after 127 s. */
+  private static final Duration LONGEST_DIALLING = Duration.ofMinutes(3);
+
+  /** A close is noticed only at the next check. */
+  private static final Duration SLACK = Duration.ofSeconds(2);
+
   private static final int BUSY_MILLIS = 500;
 
   /** More than the socket buffers of both ends hold. */
@@ -53,13 +65,22 @@ final class SyslogSender implements AutoCloseable {
   /** Of idle connections. One may be a crash of the collector. */
   private int resets;
 
-  private boolean isImpatient;
+  /** The longest that a connection has lasted which may have lost repeats, or -1 if none has. */
+  private long doubtedNanos = -1;
+
+  private final LongSupplier clockNanos;
+  private long connectedAtNanos;
   private long openAtNanos;
   private long wroteAtNanos;
   private @Nullable Socket stream;
   private @Nullable DatagramSocket datagrams;
 
   SyslogSender(URI target) {
+    this(target, System::nanoTime);
+  }
+
+  SyslogSender(URI target, LongSupplier clockNanos) {
+    this.clockNanos = clockNanos;
     this.target = target;
     this.isTcp = target.getScheme().equals("tcp");
   }
@@ -75,7 +96,9 @@ final class SyslogSender implements AutoCloseable {
     check();
     String host = sender.replaceAll("[^!-~]", "_");
     List<Sent> messages =
-        lines.stream().map(line -> new Sent(format(host, line), System.nanoTime(), false)).toList();
+        lines.stream()
+            .map(line -> new Sent(format(host, line), clockNanos.getAsLong(), false))
+            .toList();
     try {
       write(messages);
     } catch (IOException e) {
@@ -88,25 +111,28 @@ final class SyslogSender implements AutoCloseable {
   void check() throws IOException {
     try {
       if (hasHungUp()) {
-        close();
-        // A collector that closes idle connections must not get the same lines for ever. A proxy
-        // with nobody behind it closes at once.
-        recent.removeIf(sent -> sent.isRepeat && openAtNanos - sent.atNanos > LEAST_IDLE.toNanos());
-        isImpatient = recent.stream().anyMatch(Sent::isRepeat);
+        judgeHangUp();
       }
-      openAtNanos = System.nanoTime();
+      openAtNanos = clockNanos.getAsLong();
       if (stream == null && datagrams == null && !recent.isEmpty()) {
         List<Sent> again =
-            recent.stream().map(sent -> new Sent(sent.message, System.nanoTime(), true)).toList();
+            recent.stream()
+                .map(sent -> new Sent(sent.message, clockNanos.getAsLong(), true))
+                .toList();
         write(again);
         recent.clear();
         recent.addAll(again);
-        if (isImpatient) {
+        if (doubtedNanos >= 0 && doubtedNanos <= LEAST_IDLE.toNanos()) {
           keepBusy(again.getLast());
         }
       }
+      boolean isOnTrial = stream != null && openAtNanos - connectedAtNanos <= trialNanos();
+      if (isOnTrial && !recent.isEmpty() && openAtNanos - wroteAtNanos > doubtedNanos / 3) {
+        write(List.of(recent.getLast()));
+      }
       // Some collectors reset idle connections, and each reset would bring all lines again.
       if (resets > 1
+          && !isOnTrial
           && stream != null
           && !stream.isOutputShutdown()
           && openAtNanos - wroteAtNanos > LEAST_IDLE.toNanos()) {
@@ -115,7 +141,7 @@ final class SyslogSender implements AutoCloseable {
     } catch (IOException e) {
       throw failed(e);
     }
-    long sureNanos = System.nanoTime() - (isTcp ? TCP_DOUBT : UDP_DOUBT).toNanos();
+    long sureNanos = clockNanos.getAsLong() - (isTcp ? TCP_DOUBT : UDP_DOUBT).toNanos();
     while (!recent.isEmpty()
         && (recent.size() > MOST_KEPT || recent.element().atNanos - sureNanos < 0)) {
       recent.remove();
@@ -136,13 +162,40 @@ final class SyslogSender implements AutoCloseable {
     }
   }
 
-  /** Only a connection that is not idle can show whether a collector is behind it. */
+  /** For how long a connection is kept busy, to outlast those that were closed. */
+  private long trialNanos() {
+    return doubtedNanos < 0
+        ? -1
+        : Math.clamp(2 * doubtedNanos, LEAST_IDLE.toNanos(), LONGEST_DIALLING.toNanos());
+  }
+
+  /** Forgets the repeats if the connection has shown a collector. Throws if it has shown none. */
+  private void judgeHangUp() throws IOException {
+    boolean wasOurWish = Objects.requireNonNull(stream).isOutputShutdown();
+    close();
+    long lastedNanos = Math.max(0, openAtNanos - connectedAtNanos);
+    boolean wasBusy = lastedNanos <= trialNanos();
+    boolean wasIdleTimeout =
+        doubtedNanos >= 0
+            && !wasBusy
+            && openAtNanos - wroteAtNanos <= doubtedNanos + SLACK.toNanos();
+    if (wasOurWish || wasIdleTimeout || lastedNanos > LONGEST_DIALLING.toNanos()) {
+      recent.removeIf(Sent::isRepeat);
+      doubtedNanos = -1;
+    } else if (recent.stream().anyMatch(Sent::isRepeat)) {
+      doubtedNanos = Math.max(doubtedNanos, lastedNanos);
+      if (wasBusy) {
+        throw new IOException("it closes busy connections, as a proxy with no collector does");
+      }
+    }
+  }
+
+  /** For an idle timeout that may be shorter than the time between two checks. */
   private void keepBusy(Sent last) throws IOException {
-    isImpatient = false;
     Socket open = Objects.requireNonNull(stream);
     open.setSoTimeout(BUSY_MILLIS);
-    while (openAtNanos - last.atNanos <= LEAST_IDLE.toNanos() && !hasHungUp()) {
-      openAtNanos = System.nanoTime();
+    while (openAtNanos - connectedAtNanos <= trialNanos() && !hasHungUp()) {
+      openAtNanos = clockNanos.getAsLong();
       write(List.of(last));
     }
     open.setSoTimeout(1);
@@ -173,7 +226,7 @@ final class SyslogSender implements AutoCloseable {
       String text =
           messages.stream().map(sent -> sent.message + "\n").collect(Collectors.joining());
       streamTo(address).getOutputStream().write(text.getBytes(UTF_8));
-      wroteAtNanos = System.nanoTime();
+      wroteAtNanos = clockNanos.getAsLong();
       return;
     }
     for (Sent sent : messages) {
@@ -188,6 +241,7 @@ final class SyslogSender implements AutoCloseable {
       stream = new Socket();
       stream.connect(address, DIALLING_MILLIS);
       stream.setSoTimeout(1);
+      connectedAtNanos = clockNanos.getAsLong();
     }
     return stream;
   }

@@ -143,6 +143,21 @@ final class FeedCommandTest {
   }
 
   @Test
+  void anAllowThatAStaleNodeLacksEndsOnlyWithThatMark(@TempDir Path folder) throws IOException {
+    Path place = Files.writeString(folder.resolve("place"), "a-1\n192.0.2.0/24\n");
+    node.removeContext("/v1/events");
+    serve("/v1/events", "");
+    serve("/v1/policy", "{'stale':true,'tag':'0','entries':[]}");
+    var out = new StringWriter();
+    threads.execute(() -> feed(out, "--state", place.toString()));
+    Awaitility.await()
+        .atMost(PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+        .until(() -> out.toString().contains("192.0.2.0/24"));
+    assertThat(out.toString().lines().filter(line -> line.contains("192.0.2.0/24")))
+        .allMatch(line -> line.contains("\"stale\":true"));
+  }
+
+  @Test
   void aCollectorThatCrashedGetsTheLastLinesAgainAndThenAReset() throws IOException {
     try (var collector = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       collector.setSoTimeout(PATIENCE_MILLIS);
