@@ -142,6 +142,7 @@ Folders:
 - [Flows that are sampled, have no flags, or show one direction](sensor-sampled-flows.md)
 - [Judging flows by what holds under every reading](sensor-lower-bounds.md)
 - [Real tools' records: versions, counts, relays and tunnels](sensor-real-records.md)
+- [Sparing the services that a site uses](services-in-use.md)
 - [Stopping a watched source at first sight](first-sight.md)
 - [Taking flows straight from routers](sensor-listen.md)
 - [The second look: what it reports, and how liars are kept off its budget](second-look.md)

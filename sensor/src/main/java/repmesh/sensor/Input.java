@@ -20,8 +20,12 @@ sealed interface Input extends AutoCloseable {
   /** What some records gave, and where to resume after them. */
   record Found(List<Entry> entries, @Nullable Bookmark after) {}
 
-  /** What has been read so far. */
-  record Counts(long records, long badLines, long oldRecords, Losses losses) {}
+  /**
+   * What has been read so far.
+   *
+   * @param timelyRecords leaves out old records, and those after one that show no time of their own
+   */
+  record Counts(long records, long timelyRecords, long badLines, long oldRecords, Losses losses) {}
 
   static Input open(
       RecordSource source,
@@ -77,7 +81,12 @@ sealed interface Input extends AutoCloseable {
 
     @Override
     public Counts counts() {
-      return new Counts(intake.records(), intake.badLines(), intake.oldRecords(), Losses.NONE);
+      return new Counts(
+          intake.records(),
+          intake.timelyRecords(),
+          intake.badLines(),
+          intake.oldRecords(),
+          Losses.NONE);
     }
 
     @Override
@@ -102,7 +111,12 @@ sealed interface Input extends AutoCloseable {
 
     @Override
     public Counts counts() {
-      return new Counts(collector.records(), 0, collector.oldRecords(), collector.losses());
+      return new Counts(
+          collector.records(),
+          collector.timelyRecords(),
+          0,
+          collector.oldRecords(),
+          collector.losses());
     }
 
     @Override

@@ -43,6 +43,11 @@ final class RecordIntake {
   private final RepeatedRecords repeats = new RepeatedRecords();
   private long lastNumber;
   private long records;
+  private long timelyRecords;
+
+  /** Whether the last sighting was too old. */
+  private boolean isBehind;
+
   private long badLines;
   private long oldRecords;
 
@@ -86,7 +91,8 @@ final class RecordIntake {
           if (!lines.isReplay()) {
             repeats.saw(sighting.atMillis());
           }
-          if (sighting.atMillis() < sinceMillis) {
+          isBehind = sighting.atMillis() < sinceMillis;
+          if (isBehind) {
             oldRecords += counted;
             detectors.seeOld(sighting);
           } else if (lines.isReplay() || repeats.isRepeat()) {
@@ -118,6 +124,7 @@ final class RecordIntake {
           detectors.atLine(number, line);
           boolean isRecord = reader.read(withoutMark(line), out);
           records += isRecord ? counted : 0;
+          timelyRecords += isRecord && !isBehind ? counted : 0;
           if (isRecord && own != null) {
             repeats.wasRecord();
           }
@@ -161,6 +168,10 @@ final class RecordIntake {
 
   long records() {
     return records;
+  }
+
+  long timelyRecords() {
+    return timelyRecords;
   }
 
   long badLines() {

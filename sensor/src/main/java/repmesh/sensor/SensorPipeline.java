@@ -121,12 +121,15 @@ public final class SensorPipeline {
           count(found.entries());
           outlet.add(found.entries(), found.after());
         }
-        tick();
         if (liveness != null) {
-          liveness.tick(input.counts().records());
+          liveness.tick(input.counts().timelyRecords());
           outlet.reportAs(liveness.reporter());
           detectors.reportAs(liveness.reporter(), System.currentTimeMillis());
         }
+        if (detectors.takeUnsavedTimes()) {
+          outlet.toldTimesChanged();
+        }
+        tick();
       }
       return input.counts();
     }

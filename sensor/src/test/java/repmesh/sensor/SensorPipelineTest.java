@@ -485,6 +485,19 @@ class SensorPipelineTest {
   }
 
   @Test
+  void aServiceInUseStaysSparedAfterARestartThoughTheLogIsGone() throws Exception {
+    long usedMillis = System.currentTimeMillis() - 1_800_000;
+    append(
+        DryRun.lines(
+            20, i -> "%d,10.0.0.%d,198.51.100.8,443,completed,9,900,5".formatted(usedMillis, i)));
+    run();
+    Files.delete(log());
+    append(probes("198.51.100.77", 0, 25) + probes("192.0.2.77", 0, 25));
+    run();
+    assertThat(node.logged().toString()).contains("192.0.2.0/24").doesNotContain("198.51.100");
+  }
+
+  @Test
   void aTraceOutlastsARestart() throws Exception {
     append(probes("198.18.7.77", 0, 16));
     run();
@@ -508,6 +521,7 @@ class SensorPipelineTest {
         input.poll(Duration.ofMillis(50), () -> Long.MAX_VALUE);
       }
       assertThat(input.counts().oldRecords()).isOne();
+      assertThat(input.counts().timelyRecords()).as("what shows the node that it works").isZero();
     }
   }
 

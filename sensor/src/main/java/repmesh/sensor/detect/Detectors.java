@@ -49,6 +49,10 @@ public final class Detectors {
   private final EndedBlocks ends = new EndedBlocks();
   private final RecentReports told =
       new RecentReports(RecentReports.CAPACITY, ends, overflow("verdicts may be repeated early"));
+  private boolean hasUnsavedTimes;
+  private final UsedServices used =
+      new UsedServices(
+          () -> hasUnsavedTimes = true, overflow("forged packets may accuse a service in use"));
   private final SecondLook secondLook = new SecondLook();
   private final Suspicions suspicions = new Suspicions();
   private final UncheckedSources unchecked = new UncheckedSources();
@@ -94,7 +98,7 @@ public final class Detectors {
 
   /** Names the key of the node, or is empty. Under a new one, each attack that goes on is news. */
   public void reportAs(String reporter, long nowMillis) {
-    told.reportAs(reporter, nowMillis);
+    hasUnsavedTimes |= told.reportAs(reporter, nowMillis);
   }
 
   /** Call it after {@link #recall}, and before the first record. */
@@ -198,22 +202,36 @@ public final class Detectors {
 
   /** A record that is too old to be evidence still shows who is a customer, and of what. */
   public void seeOld(Sighting sighting) {
-    if (sighting instanceof Flow flow && flow.fate().gotThrough()) {
+    if (sighting instanceof Flow flow) {
       Prefix suspect = networks.around(flow.source());
-      if (suspect != null) {
+      if (suspect == null) {
+        noteUse(flow);
+      } else if (flow.fate().gotThrough()) {
         noteCustomer(suspect, flow);
       }
     }
   }
 
-  /** When each entry was last made. The log does not show that, and renewals count from it. */
+  /**
+   * When each entry was last made, and each service last used. The log does not show the first,
+   * from which renewals count, and routers keep no log of the second.
+   */
   public Stream<Map.Entry<String, Long>> toldTimes(long nowMillis) {
-    return told.times(nowMillis);
+    return Stream.concat(told.times(nowMillis), used.times(nowMillis));
+  }
+
+  /** Whether the {@link #toldTimes} have changed with no entry, since this was last asked. */
+  public boolean takeUnsavedTimes() {
+    boolean had = hasUnsavedTimes;
+    hasUnsavedTimes = false;
+    return had;
   }
 
   /** Takes the {@link #toldTimes} of an earlier run. */
   public void recall(Stream<Map.Entry<String, Long>> toldTimes) {
-    told.recall(toldTimes);
+    List<Map.Entry<String, Long>> all = toldTimes.filter(it -> it.getValue() != null).toList();
+    told.recall(all.stream());
+    all.forEach(used::recall);
   }
 
   /**
@@ -237,7 +255,9 @@ public final class Detectors {
   /** A question can learn of a block's end before the events do, and then has no time for it. */
   private boolean stillCounts(Detection trace) {
     Prefix suspect = trace.entry().prefix();
-    return !ends.isBlocked(suspect) && trace.atMillis() >= ends.evidenceSinceMillis(suspect);
+    return !ends.isBlocked(suspect)
+        && trace.atMillis() >= ends.evidenceSinceMillis(suspect)
+        && (trace.strength() == Strength.TRACE || !used.has(suspect, trace.atMillis()));
   }
 
   private long evidenceSinceMillis(Prefix suspect) {
@@ -249,19 +269,19 @@ public final class Detectors {
     Prefix suspect = networks.around(alert.attacker());
     if (suspect != null) {
       unchecked.add(alert.attacker());
+      boolean isAtOurs = alert.victim() == null || isOurs(alert.victim());
       int confidence =
-          alert.victim() == null || isOurs(alert.victim())
-              ? alert.confidence()
-              : Math.min(alert.confidence(), MOST_FORGEABLE_CONFIDENCE);
+          isAtOurs ? alert.confidence() : Math.min(alert.confidence(), MOST_FORGEABLE_CONFIDENCE);
       note(
-          Detection.attack(
-              suspect, alert.category(), confidence, Strength.ALARM, alert.atMillis()));
+          Detection.attack(suspect, alert.category(), confidence, Strength.ALARM, alert.atMillis()),
+          confidence > MOST_FORGEABLE_CONFIDENCE || (isAtOurs && alert.isProven()));
     }
   }
 
   private void weigh(Flow flow) {
     Prefix suspect = networks.around(flow.source());
     if (suspect == null) {
+      noteUse(flow);
       return;
     }
     noteVisit(suspect, flow);
@@ -272,18 +292,20 @@ public final class Detectors {
     }
     if (flow.fate().isSession() && Guesses.looksLikeOne(flow) && !serverAnswers.excuses(flow)) {
       boolean isProven = flow.fate() == Fate.COMPLETED && isOurs(flow.destination());
-      note((isProven ? completedGuesses : claimedGuesses).weigh(suspect, flow, sinceMillis));
+      note(
+          (isProven ? completedGuesses : claimedGuesses).weigh(suspect, flow, sinceMillis),
+          isProven);
     } else if (flow.fate().gotThrough()) {
       serverAnswers.saw(flow);
       suspicions.conversed(suspect, flow.atMillis());
     }
     switch (flow.fate()) {
-      case REFUSED, ABORTED -> note(synFloods.weigh(suspect, flow, sinceMillis));
+      case REFUSED, ABORTED -> note(synFloods.weigh(suspect, flow, sinceMillis), false);
       case CLAIMED, COMPLETED, PARTIAL, REPLY -> synFloods.sawSession(suspect, flow);
-      case UNANSWERED, ONE_WAY -> note(datagramFloods.weigh(suspect, flow, sinceMillis));
+      case UNANSWERED, ONE_WAY -> note(datagramFloods.weigh(suspect, flow, sinceMillis), false);
       case ANSWERED -> {}
     }
-    note(scans.weigh(suspect, flow, sinceMillis));
+    note(scans.weigh(suspect, flow, sinceMillis), false);
   }
 
   private void weigh(LoginCopy copy) {
@@ -300,7 +322,7 @@ public final class Detectors {
         && flow.atMillis() >= sinceMillis
         && isOurs(flow.destination())
         && Guesses.looksLikeOne(flow)) {
-      note(completedGuesses.weigh(suspect, flow, sinceMillis));
+      note(completedGuesses.weigh(suspect, flow, sinceMillis), true);
     }
   }
 
@@ -313,8 +335,21 @@ public final class Detectors {
     if (flow.fate() == Fate.COMPLETED && networks.honeypots().covers(flow.destination())) {
       note(
           Detection.attack(
-              suspect, Category.OTHER, HONEYPOT_CONFIDENCE, Strength.ALARM, flow.atMillis()));
-      note(new Detection(Entry.confirmation(suspect, true), Strength.ALARM, flow.atMillis()));
+              suspect, Category.OTHER, HONEYPOT_CONFIDENCE, Strength.ALARM, flow.atMillis()),
+          true);
+      note(new Detection(Entry.confirmation(suspect, true), Strength.ALARM, flow.atMillis()), true);
+    }
+  }
+
+  /** A honeypot dials whatever its visitors tell it to. */
+  private void noteUse(Flow flow) {
+    if (UsedServices.isDial(flow)
+        && networks.home().covers(flow.source())
+        && !networks.honeypots().covers(flow.source())) {
+      Prefix service = configured.around(flow.destination());
+      if (service != null) {
+        used.dialled(service, flow.source(), flow.atMillis());
+      }
     }
   }
 
@@ -334,8 +369,10 @@ public final class Detectors {
     return !knowsHome || networks.home().covers(address) || networks.honeypots().covers(address);
   }
 
-  private void note(@Nullable Detection finding) {
+  /** {@code isProven} tells whether forged packets could not have made it. */
+  private void note(@Nullable Detection finding, boolean isProven) {
     if (finding == null
+        || (!isProven && used.has(finding.entry().prefix(), finding.atMillis()))
         || (finding.entry().kind().isVerdict()
             && finding.atMillis() < evidenceSinceMillis(finding.entry().prefix()))) {
       return;

@@ -54,6 +54,7 @@ final class RecentReports {
   private long untoldMillis;
 
   private boolean hasReplayed;
+  private boolean hasRecalled;
 
   /** {@code overflowed} runs whenever something is forgotten before its renewal is due. */
   RecentReports(int capacity, EndedBlocks ends, Runnable overflowed) {
@@ -90,11 +91,16 @@ final class RecentReports {
     }
   }
 
-  /** What the node has signed with a key that it no longer has counts nowhere. */
-  void reportAs(String id, long nowMillis) {
-    if (!id.isEmpty() && (reporter == null || !reporter.getKey().endsWith(id))) {
-      reporter = Map.entry(REPORTER + id, reporter == null ? 0 : nowMillis);
+  /**
+   * What the node has signed with a key that it no longer has counts nowhere. An earlier run that
+   * did not save its key may have had another. Tells whether the key is news.
+   */
+  boolean reportAs(String id, long nowMillis) {
+    if (id.isEmpty() || (reporter != null && reporter.getKey().endsWith(id))) {
+      return false;
     }
+    reporter = Map.entry(REPORTER + id, reporter == null && !hasRecalled ? 0 : nowMillis);
+    return true;
   }
 
   /** Notes the finding if it is news, and says whether it was. */
@@ -161,6 +167,7 @@ final class RecentReports {
         .forEach(time -> {
           Subject subject = subject(time.getKey());
           if (subject != null) {
+            hasRecalled = true;
             put(subject, new Said(UNKNOWN, time.getValue(), time.getValue()));
           } else if (time.getKey().startsWith(OPTIONS)) {
             options = Map.Entry.copyOf(time);

@@ -15,6 +15,11 @@ public final class Collector {
   private final ExportDecoder decoder;
   private final Consumer<String> notes;
   private long oldRecords;
+  private long timelyRecords;
+
+  /** Whether the last sighting was too old. */
+  private boolean isBehind;
+
   private Losses noted = Losses.NONE;
   private long notedNanos = System.nanoTime() - BETWEEN_NOTES.toNanos();
 
@@ -33,6 +38,7 @@ public final class Collector {
       throws IOException, InterruptedException {
     for (Datagram datagram : receiver.poll(patience)) {
       long oldestMillis = sinceMillis.getAsLong();
+      long before = decoder.records();
       decoder.decode(
           datagram,
           sighting -> {
@@ -42,8 +48,10 @@ public final class Collector {
                   datagram.exporter()
                       + ": flows that ended over 10 minutes ago are passed over; check its timeouts");
             }
+            isBehind = isOld;
             (isOld ? old : out).accept(sighting);
           });
+      timelyRecords += isBehind ? 0 : decoder.records() - before;
     }
     if (System.nanoTime() - notedNanos >= BETWEEN_NOTES.toNanos()) {
       noteLosses();
@@ -52,6 +60,10 @@ public final class Collector {
 
   public long records() {
     return decoder.records();
+  }
+
+  public long timelyRecords() {
+    return timelyRecords;
   }
 
   public long oldRecords() {

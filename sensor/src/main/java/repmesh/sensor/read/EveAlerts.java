@@ -95,7 +95,10 @@ final class EveAlerts {
           && proxies.mayBeUnlisted()) {
         confidence = Alert.VAGUE;
       }
-      out.accept(new Alert(atMillis, attacker, victim, rule.category(), confidence));
+      boolean isProven =
+          proofPercent > FORGEABLE_PERCENT
+              && row.find(pointsAtServer ? "flow.pkts_toserver" : "flow.pkts_toclient") != null;
+      out.accept(new Alert(atMillis, attacker, victim, rule.category(), confidence, isProven));
     }
   }
 

@@ -53,7 +53,8 @@ final class EveFlows {
                       row.millis("flow.age"))
                   .withPayload(mayHavePayload(row)),
               row.find("flow.age") != null);
-      copies.passOnce(flow, row.port("src_port"), out);
+      copies.passOnce(
+          row.find("tunnel") == null ? flow : flow.induced(), row.port("src_port"), out);
     }
   }
 

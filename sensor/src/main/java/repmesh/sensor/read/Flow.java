@@ -13,6 +13,8 @@ import repmesh.core.log.entry.Prefix;
  * @param sampling one packet in so many was seen
  * @param isEmpty whether the record shows that the source sent no payload. Bytes alone do not,
  *     since they may count a link's headers
+ * @param mayBeInduced whether a stranger could have caused it with no call by the source: it may be
+ *     an answer, or was unpacked from a tunnel
  */
 public record Flow(
     long atMillis,
@@ -24,7 +26,8 @@ public record Flow(
     long bytes,
     long durationMillis,
     int sampling,
-    boolean isEmpty)
+    boolean isEmpty,
+    boolean mayBeInduced)
     implements Sighting {
   /** An IDS or a collector may keep one record for as long as a stream lasts. */
   static final long LONGEST_LOGGED_MILLIS = Integer.MAX_VALUE;
@@ -65,6 +68,10 @@ public record Flow(
       return isSession() || this == PARTIAL || this == REPLY || this == ANSWERED;
     }
 
+    boolean isFailure() {
+      return this == REFUSED || this == ABORTED;
+    }
+
     /** Whether the record holds a connection from its start, with more than a handshake. */
     public boolean isSession() {
       return this == CLAIMED || this == COMPLETED;
@@ -95,7 +102,17 @@ public record Flow(
       long durationMillis,
       int sampling) {
     this(
-        atMillis, source, destination, port, fate, packets, bytes, durationMillis, sampling, false);
+        atMillis,
+        source,
+        destination,
+        port,
+        fate,
+        packets,
+        bytes,
+        durationMillis,
+        sampling,
+        false,
+        false);
   }
 
   public boolean isSampled() {
@@ -114,9 +131,7 @@ public record Flow(
 
   /** A failed connection, and no sample or flood. */
   boolean isOneTry() {
-    return (fate == Fate.REFUSED || fate == Fate.ABORTED)
-        && !isSampled()
-        && packets < RouterFlows.LEAST_FLOOD_PACKETS;
+    return fate.isFailure() && !isSampled() && packets < RouterFlows.LEAST_FLOOD_PACKETS;
   }
 
   /**
@@ -140,7 +155,23 @@ public record Flow(
         bytes,
         durationMillis,
         sampling,
-        isEmpty);
+        isEmpty,
+        mayBeInduced);
+  }
+
+  Flow induced() {
+    return new Flow(
+        atMillis,
+        source,
+        destination,
+        port,
+        fate,
+        packets,
+        bytes,
+        durationMillis,
+        sampling,
+        isEmpty,
+        true);
   }
 
   /** Takes whether the source's flags or history show any payload. */
@@ -157,7 +188,8 @@ public record Flow(
             bytes,
             durationMillis,
             sampling,
-            true);
+            true,
+            mayBeInduced);
   }
 
   /**
@@ -182,7 +214,9 @@ public record Flow(
         packets,
         bytes + wraps * WRAP_BYTES * rate,
         durationMillis,
-        sampling);
+        sampling,
+        isEmpty,
+        mayBeInduced);
   }
 
   /** Its last {@code millis}, with that share of its counts. */
@@ -197,7 +231,8 @@ public record Flow(
         (long) (bytes * share),
         millis,
         sampling,
-        isEmpty);
+        isEmpty,
+        mayBeInduced);
   }
 
   /**

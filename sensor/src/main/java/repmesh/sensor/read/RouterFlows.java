@@ -88,9 +88,21 @@ public final class RouterFlows {
       // A reply accuses nobody, so it takes no room from the flows that could.
       Flow news = fate == Fate.REPLY ? scaled : seen.add(record, exporter, scaled);
       if (news != null && !mayBeASynAck(record, news)) {
-        seen.copies().passLoginOnce(markedIfUntimed(record, news), record.sourcePort(), out);
+        Flow marked = !news.fate().isFailure() && mayBeInduced(record) ? news.induced() : news;
+        seen.copies().passLoginOnce(markedIfUntimed(record, marked), record.sourcePort(), out);
       }
     }
+  }
+
+  /** A stranger chooses its own port, so only the source's can show that the source is a client. */
+  private static boolean mayBeInduced(RouterRecord record) {
+    if (record.isTunnelled() || Ports.isUsualForServices(record.sourcePort())) {
+      return true;
+    }
+    return record.protocol() == RouterRecord.TCP
+        && (record.flags() == 0
+            ? record.packets() == 0 || meanBytes(record) <= MAX_SYN_BYTES
+            : !has(record.flags(), PSH));
   }
 
   /** The flow with its counts as they were on the wire, as far as the record shows them. */

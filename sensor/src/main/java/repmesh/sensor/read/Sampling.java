@@ -150,7 +150,8 @@ public final class Sampling {
             Math.min(flow.bytes(), MAX_COUNT) * factor,
             flow.durationMillis(),
             rate,
-            flow.isEmpty());
+            flow.isEmpty(),
+            flow.mayBeInduced());
   }
 
   private void learn(boolean isLonePacket, boolean showsRate) {

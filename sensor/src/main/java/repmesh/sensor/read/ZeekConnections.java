@@ -31,7 +31,8 @@ final class ZeekConnections {
     long durationMillis = row.millis("duration");
     long packets = row.count("orig_pkts");
     Fate fate = fate(row, port, packets);
-    if (fate == Fate.COMPLETED && !row.textOr("tunnel_parents", "(empty)").equals("(empty)")) {
+    boolean isTunnelled = !row.textOr("tunnel_parents", "(empty)").equals("(empty)");
+    if (fate == Fate.COMPLETED && isTunnelled) {
       caveats.accept(
           "a connection within a tunnel proves no handshake, since both its directions can be forged");
       fate = Fate.CLAIMED;
@@ -50,7 +51,7 @@ final class ZeekConnections {
                       durationMillis)
                   .withPayload(row.textOr("history", "D").contains("D")),
               row.find("duration") != null);
-      copies.passOnce(flow, row.port("id.orig_p"), out);
+      copies.passOnce(isTunnelled ? flow.induced() : flow, row.port("id.orig_p"), out);
     }
   }
 

@@ -57,7 +57,14 @@ final class ZeekNotices {
     if (confidence > Alert.VAGUE && isAboutHttp(row, note, rule) && proxies.mayBeUnlisted()) {
       confidence = Alert.VAGUE;
     }
-    out.accept(new Alert(atMillis, row.address(field), victim, rule.category(), confidence));
+    out.accept(
+        new Alert(
+            atMillis,
+            row.address(field),
+            victim,
+            rule.category(),
+            confidence,
+            NEED_AN_ANSWER.contains(note)));
   }
 
   /** A notice does not show whether the request was forwarded. */

@@ -40,6 +40,16 @@ final class Delivery {
     this.isForgeable = Boolean.TRUE.equals(batch.forgeable());
   }
 
+  /** Its answers were not saved. It may have had a 503, and then must hold no newer one back. */
+  static Delivery ofEarlierRun(OutgoingBatch batch) {
+    var delivery = new Delivery(batch);
+    if (!batch.awaitsPolicy()) {
+      delivery.status = 503;
+      delivery.pauseMillis = 1;
+    }
+    return delivery;
+  }
+
   boolean isUnderWay() {
     return sent != null;
   }

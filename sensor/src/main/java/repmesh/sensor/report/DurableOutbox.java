@@ -88,7 +88,7 @@ public final class DurableOutbox implements Outlet {
       bookmark = saved.bookmark();
       spared = saved.sparedAt(System.currentTimeMillis());
       sparedUntilMillis = saved.ends();
-      saved.batches().forEach(batch -> deliveries.add(new Delivery(batch)));
+      saved.batches().forEach(batch -> deliveries.add(Delivery.ofEarlierRun(batch)));
     }
   }
 
@@ -110,6 +110,11 @@ public final class DurableOutbox implements Outlet {
       LongFunction<Stream<Map.Entry<String, Long>>> times) {
     toldTimes = times;
     return stateFile == null ? Stream.empty() : stateFile.readToldTimes().entrySet().stream();
+  }
+
+  @Override
+  public void toldTimesChanged() {
+    hasUnsavedTimes = true;
   }
 
   @Override
@@ -347,7 +352,10 @@ public final class DurableOutbox implements Outlet {
       return isSettledBy(answer, delivery.batch);
     }
     if (!delivery.isUnderWay() && nowMillis - delivery.batch.madeMillis() > LIFE_MILLIS) {
-      drop(delivery.batch.size(), "they were not acknowledged within 10 minutes");
+      dropped += delivery.batch.size();
+      notes.accept(
+          "gave up retrying %d entries, which were not acknowledged within 10 minutes; if the node has signed them, as it does in a cut, it still logs them"
+              .formatted(delivery.batch.size()));
       return true;
     }
     return false;

@@ -23,6 +23,9 @@ public interface Outlet extends Closeable {
     return Stream.empty();
   }
 
+  /** Those times have changed, though no entry was made. */
+  default void toldTimesChanged() {}
+
   /** The allows that were known when an earlier run made the entries that it left held. */
   default List<Prefix> spared() {
     return List.of();

@@ -253,6 +253,19 @@ class DetectorsTest {
     return detectors.conclude();
   }
 
+  @Test
+  void aNewKeyIsSavedAndAnUnsavedOneIsTakenForAnother() {
+    detectors.see(new Alert(NOW, SOURCE, SERVER, Category.SCAN, 90));
+    assertThat(detectors.conclude()).hasSize(1);
+    Detectors restarted = withHome("203.0.113.0/24");
+    restarted.recall(detectors.toldTimes(NOW));
+    restarted.seeAgain(new Alert(NOW, SOURCE, SERVER, Category.SCAN, 90));
+    restarted.reportAs("new", NOW + 1_000);
+    restarted.see(new Alert(NOW + 2_000, SOURCE, SERVER, Category.SCAN, 90));
+    assertThat(restarted.conclude()).hasSize(1);
+    assertThat(restarted.takeUnsavedTimes()).isTrue();
+  }
+
   private List<Entry> watch(Prefix prefix, long nowMillis) {
     detectors.secondLook().watched(prefix);
     return detectors.answerTheMesh(nowMillis);

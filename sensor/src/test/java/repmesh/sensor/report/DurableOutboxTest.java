@@ -112,6 +112,7 @@ class DurableOutboxTest {
       assertThat(outbox.waiting()).isZero();
       assertThat(outbox.dropped()).isEqualTo(3);
     }
+    assertThat(notes).last().asString().contains("still logs them");
   }
 
   @Test

@@ -1,0 +1,16 @@
+# Sparing the services that a site uses
+
+*Status: stands. Subject: sensors.*
+
+**The problem.** 25 forged SYNs at 30% of the sensors blocked any prefix, a public resolver too. It was listed as a limit, since forged and real SYNs have the same records. But the records around them differ: the site's hosts dial a service, and a stranger cannot forge that.
+
+| option | why not, or why |
+|---|---|
+| Forgeable evidence gives only `watch` | It ends every block of a scan or a flood |
+| Count dials as successes against the failures | A forger sends more SYNs |
+| Spare only the address that is dialled | The forger names its neighbour, and the /24 is blocked |
+| Spare after so many conversations | One lured browser, or a resolver that looks up a scanner's name, makes any number |
+| **Spare after 8 different hosts in an hour** | Chosen. The 8 is a guess: no carrier's traffic was at hand |
+
+Routers do not say who began. A scanner that sends from port 443 makes every answer look like a dial, so there the host's port must be no service's, and TCP must carry data. Hosts that answer UDP, or send a banner, at an unusual port can still be lured that way.
+
