@@ -11,3 +11,13 @@
 **Test.** `ReadBudgetTest`, `LogAnswersTest.slowDisksServeALogInSmallBatches`.
 
 **Cost.** More round trips from a slow disk. An answer to a refill is still bounded only by its size, since a short one means that there is no more.
+
+## It came back
+
+**Found by** running the old cases: the block took 15 to 17 s. A proof also searches for its first page and follows the chain, so even a batch of eight took about 4 s, and the next began after a rest of a quarter of a second.
+
+**Fix.** While its disk is slow, a node asks the log's other holders for a client's read, and its own disk after them. The disk counts as slow for up to 2 s after a long batch. A local read compares eight pages at a time.
+
+**Test.** `LogAnswersTest.aNodeWhoseDiskIsSlowHasOthersReadALogAndItsOwnDiskLast`, `ReadBudgetTest.aLongBatchSpendsItForUnderTwoSeconds`.
+
+**Cost.** The first batch still holds the core's thread for seconds, since pages are read on it.

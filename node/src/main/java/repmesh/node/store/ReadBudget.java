@@ -4,6 +4,9 @@ package repmesh.node.store;
 final class ReadBudget {
   private static final long SLACK_NANOS = 250_000_000;
 
+  /** A pause of the whole process may pass for a read. */
+  private static final long MOST_OWED_NANOS = 2_000_000_000;
+
   private long paidUntilNanos;
 
   ReadBudget(long nowNanos) {
@@ -13,7 +16,7 @@ final class ReadBudget {
   synchronized void waited(long fromNanos, long toNanos) {
     paidUntilNanos =
         Math.min(
-            toNanos + 2 * SLACK_NANOS,
+            toNanos + MOST_OWED_NANOS,
             Math.max(paidUntilNanos, fromNanos) + 2 * (toNanos - fromNanos));
   }
 

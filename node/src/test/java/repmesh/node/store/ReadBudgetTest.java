@@ -21,6 +21,14 @@ class ReadBudgetTest {
   }
 
   @Test
+  void aLongBatchSpendsItForUnderTwoSeconds() {
+    budget.waited(0, 40 * TENTH_NANOS);
+
+    assertThat(budget.isSpent(55 * TENTH_NANOS)).isTrue();
+    assertThat(budget.isSpent(60 * TENTH_NANOS)).isFalse();
+  }
+
+  @Test
   void readsThatTakeHalfTheTimeNeverDo() {
     for (int i = 0; i < 100; i += 2) {
       budget.waited(i * TENTH_NANOS, (i + 1) * TENTH_NANOS);

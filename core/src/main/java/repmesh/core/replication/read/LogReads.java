@@ -285,7 +285,9 @@ final class LogReads {
       } else if (found.pages().isEmpty()) {
         fail();
       }
-      for (StoredPage stored : found.pages()) {
+      // A local read compares each page with this disk's.
+      int most = local && pages.shelf().isSlow() ? Prover.SLOW_BATCH_PAGES : Integer.MAX_VALUE;
+      for (StoredPage stored : found.pages().stream().limit(most).toList()) {
         if (stage == Stage.CHOOSING && entries.size() < limit) {
           take(stored.page());
           passedFrom = searchedFrom;

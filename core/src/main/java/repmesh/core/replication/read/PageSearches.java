@@ -296,18 +296,25 @@ final class PageSearches {
     void beginPass() {
       passes++;
       anchorOfPass = anchor;
-      unasked.add(first);
+      // Each batch from a slow disk of its own would hold this node's thread for seconds.
+      boolean isOwnDiskLast = isRead() && first == peers.self() && pages.shelf().isSlow();
+      if (!isOwnDiskLast) {
+        unasked.add(first);
+      }
       if (query.reach == Reach.FEW
           || query.reach == Reach.HOLDERS_FROM_NEAREST
           || query.reach == Reach.ALL_FROM_NEAREST) {
         groups.add(() ->
             Stream.of(sources.nearestWitness(query.log))
-                .filter(it -> !sources.isSilent(it))
+                .filter(it -> !sources.isSilent(it) && !(isOwnDiskLast && it == first))
                 .toList());
       }
       long holders = query.reach == Reach.FEW ? 2 : Long.MAX_VALUE;
       if (query.reach != Reach.NOBODY) {
         groups.add(() -> sources.holders(query.log).stream().limit(holders).toList());
+      }
+      if (isOwnDiskLast) {
+        groups.add(() -> List.of(first));
       }
       if (query.reach == Reach.HOLDERS || query.reach == Reach.HOLDERS_FROM_NEAREST) {
         groups.add(() -> sources.someKeepers(query.log));

@@ -22,7 +22,7 @@ final class Prover {
   static final int BATCH_BYTES = 256 << 10;
 
   /** Finding the first page takes about so many reads, so fewer would save little. */
-  private static final int SLOW_BATCH_PAGES = 8;
+  static final int SLOW_BATCH_PAGES = 8;
 
   private final PageStore pages;
   private final AskProof ask;

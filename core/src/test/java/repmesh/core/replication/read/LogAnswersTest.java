@@ -18,6 +18,7 @@ import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.replication.Outcome;
 import repmesh.core.testing.TestMesh;
+import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
 
 /** Posts, reads and searches agree on what is in a log. */
@@ -107,6 +108,22 @@ class LogAnswersTest {
 
     assertThat(Reads.synced(mesh.node(2), 0)).isEqualTo(Reads.verdicts(1, 40));
     assertThat(sizes).contains(8).allMatch(size -> size <= 8);
+  }
+
+  @Test
+  void aNodeWhoseDiskIsSlowHasOthersReadALogAndItsOwnDiskLast() {
+    TestMesh mesh = TestMesh.ready(4, 1);
+    write(mesh, 0, 1, 40);
+    mesh.run(Reads.FINAL_MILLIS);
+    TestNode slow = mesh.node(3);
+    slow.data().makeSlow();
+    long readsBefore = slow.data().pageReads();
+
+    assertThat(Reads.readAll(mesh, 3, 0)).isEqualTo(Reads.entries(1, 40));
+    assertThat(slow.data().pageReads() - readsBefore).isLessThan(8);
+
+    mesh.loseAll(MessageType.PROOF);
+    assertThat(Reads.read(mesh, 3, 0, 1, 8, false)).isEqualTo(Reads.entries(1, 8));
   }
 
   @Test
