@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.sensor.read.Alert;
 import repmesh.sensor.read.Flow;
@@ -212,6 +213,25 @@ class IdsQuirksTest {
   void aShuffledScanOfHighPortsIsFoundIfNoOperatingSystemMadeItsSyns(int size) throws Exception {
     String log = lines(200, i -> conn(0, 61_000, i, 20_000 + 97 * i, "tcp REJ Sr"));
     assertThat(zeek(log.replace(":120}", ":" + 2 * size + "}"))).hasSize(size <= 44 ? 1 : 0);
+  }
+
+  /** The first SYN is another host's. A step of 0 keeps to one source port. */
+  @ParameterizedTest
+  @CsvSource({"74,1,1", "60,0,1", "60,1,0", "52,0,0"})
+  void soItIsIfEthernetHasPaddedThem(int firstBytes, int step, int verdicts) throws Exception {
+    String flow =
+        """
+        {"timestamp":"2026-01-01T10:00:00.000000+0000","event_type":"flow","src_ip":"%s",\
+        "src_port":%d,"dest_ip":"203.0.113.%d","dest_port":%d,"proto":"TCP",\
+        "flow":{"pkts_toserver":1,"bytes_toserver":%d},"tcp":{"tcp_flags_ts":"02"}}\
+        """;
+    String log =
+        flow.formatted("192.0.2.7", 40_000, 1, 443, firstBytes)
+            + "\n"
+            + lines(
+                200,
+                i -> flow.formatted("198.51.100.7", 61_000 + step * i, i, 12_000 + 37 * i, 60));
+    assertThat(DryRun.of(Format.EVE, log).verdicts()).hasSize(verdicts);
   }
 
   @Test

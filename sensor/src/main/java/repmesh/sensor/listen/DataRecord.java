@@ -7,6 +7,7 @@ import java.util.EnumSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
+import repmesh.sensor.read.MergedFlags;
 import repmesh.sensor.read.Ports;
 import repmesh.sensor.read.RouterRecord;
 import repmesh.sensor.read.Sampling;
@@ -79,6 +80,7 @@ final class DataRecord {
             length <= Integer.BYTES
                 && (element == Element.BYTES
                     || element == Element.OTHER_BYTES
+                    || element == Element.OUT_BYTES
                     || element == Element.PAYLOAD_BYTES);
         put(element, Octets.unsigned(in, length), false);
       }
@@ -185,8 +187,8 @@ final class DataRecord {
 
   RouterRecord toFlow(long endMillis, int rate) {
     int protocol = (int) get(Element.PROTOCOL);
-    long packets = firstOf(Element.PACKETS, Element.OTHER_PACKETS);
-    long bytes = firstOf(Element.BYTES, Element.OTHER_BYTES);
+    long packets = packets();
+    long bytes = firstOf(Element.BYTES, Element.OTHER_BYTES, Element.OUT_BYTES);
     // Exporters differ in whether they count the outer header.
     bytes -= bytes >= packets * (outerBytes + V4_BYTES + V4_BYTES) ? packets * outerBytes : 0;
     long type = get(Element.ICMP_TYPE_AND_CODE) | get(Element.ICMP_TYPE) << 8;
@@ -195,22 +197,26 @@ final class DataRecord {
         (protocol == RouterRecord.ICMP || protocol == RouterRecord.ICMP6)
             && (type != 0 || has(Element.ICMP_TYPE));
     long port = hasType ? type : get(Element.PORT);
-    return new RouterRecord(
-        endMillis,
-        (int) (endMillis() > 0 ? endMillis() : get(Element.END_UPTIME)),
-        durationMillis(),
-        protocol,
-        requireNonNull(source),
-        hasType ? 0 : (char) get(Element.SOURCE_PORT),
-        requireNonNull(destination),
-        (char) port,
-        (int) get(Element.FLAGS) & 0xff,
-        packets,
-        bytes > 0 ? bytes : get(Element.PAYLOAD_BYTES) + packets * unstatedBytes(protocol),
-        rate,
-        point(),
-        mayWrap,
-        outerBytes > 0);
+    var flow =
+        new RouterRecord(
+            endMillis,
+            (int) (endMillis() > 0 ? endMillis() : get(Element.END_UPTIME)),
+            durationMillis(),
+            protocol,
+            requireNonNull(source),
+            hasType ? 0 : (char) get(Element.SOURCE_PORT),
+            requireNonNull(destination),
+            (char) port,
+            (int) get(Element.FLAGS) & 0xff,
+            packets,
+            bytes > 0 ? bytes : get(Element.PAYLOAD_BYTES) + packets * unstatedBytes(protocol),
+            rate,
+            point(),
+            mayWrap,
+            outerBytes > 0);
+    return get(Element.PACKETS) > 0 && get(Element.OUT_PACKETS) > 0
+        ? MergedFlags.apply(flow, get(Element.OUT_PACKETS), get(Element.OUT_BYTES))
+        : flow;
   }
 
   /** The other direction of a biflow. */
@@ -238,7 +244,7 @@ final class DataRecord {
     boolean mayBeLarge =
         protocol == RouterRecord.UDP
             && !has(Element.PAYLOAD_BYTES)
-            && (firstOf(Element.PACKETS, Element.OTHER_PACKETS) > MOST_PROBES
+            && (packets() > MOST_PROBES
                 || Ports.sendsLargeAnswers((char) get(Element.SOURCE_PORT)));
     return mayBeLarge ? FULL_PACKET_BYTES : HEADER_BYTES;
   }
@@ -273,8 +279,12 @@ final class DataRecord {
     return unixSeconds * 1000 + ((Integer.toUnsignedLong((int) stamp) * 1000) >>> 32);
   }
 
-  private long firstOf(Element usual, Element other) {
-    return get(usual) > 0 ? get(usual) : get(other);
+  private long packets() {
+    return firstOf(Element.PACKETS, Element.OTHER_PACKETS, Element.OUT_PACKETS);
+  }
+
+  private long firstOf(Element usual, Element other, Element last) {
+    return get(usual) > 0 ? get(usual) : get(other) > 0 ? get(other) : get(last);
   }
 
   private static Prefix unlessZero(Prefix address, @Nullable Prefix other) {

@@ -5,9 +5,12 @@ enum Element {
   IGNORED,
   BYTES,
   PACKETS,
-  /** Totals, or counts on the way out, where a record has no others. */
+  /** Totals, where a record has no others. */
   OTHER_BYTES,
   OTHER_PACKETS,
+  /** Counts on the way out. nProbe has the answers' there. */
+  OUT_BYTES,
+  OUT_PACKETS,
   /** A firewall's count of what the client sent, without headers. */
   PAYLOAD_BYTES,
   /** The other direction of a biflow (RFC 5103). */
@@ -96,8 +99,8 @@ enum Element {
 
   Element reversed() {
     return switch (this) {
-      case BYTES, OTHER_BYTES -> REVERSE_BYTES;
-      case PACKETS, OTHER_PACKETS -> REVERSE_PACKETS;
+      case BYTES, OTHER_BYTES, OUT_BYTES -> REVERSE_BYTES;
+      case PACKETS, OTHER_PACKETS, OUT_PACKETS -> REVERSE_PACKETS;
       case FLAGS -> REVERSE_FLAGS;
       default -> IGNORED;
     };
@@ -107,8 +110,10 @@ enum Element {
     return switch (number) {
       case 1 -> BYTES;
       case 2 -> PACKETS;
-      case 23, 85 -> OTHER_BYTES;
-      case 24, 86, 298 -> OTHER_PACKETS;
+      case 23 -> OUT_BYTES;
+      case 24 -> OUT_PACKETS;
+      case 85 -> OTHER_BYTES;
+      case 86, 298 -> OTHER_PACKETS;
       case 231 -> PAYLOAD_BYTES;
       case 4 -> PROTOCOL;
       case 6 -> FLAGS;

@@ -1,6 +1,7 @@
 package repmesh.sensor.listen;
 
 import java.nio.BufferUnderflowException;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import repmesh.core.bytes.MalformedException;
@@ -19,14 +20,26 @@ public final class ExportDecoder {
   /** And a longer step back is a restart, and no datagram that was overtaken. */
   private static final int MAX_REORDERING = 1 << 10;
 
+  /** Every link has a few frames that are not IP. */
+  private static final int LEAST_UNREAD_SAMPLES = 100;
+
+  private static final int READ_PER_UNREAD_SAMPLE = 4;
+
   /** What is known of one observation domain. */
   private static final class Stream {
     final RouterFlows flows;
+    final int number;
+    boolean hasFlows;
+
+    /** Rises with the samples that could not be read, and falls with those that could. */
+    long unread;
+
     boolean knowsNext;
     int next;
     long missed;
 
-    Stream(RouterFlows flows) {
+    Stream(RouterFlows flows, int number) {
+      this.number = number;
       this.flows = flows;
     }
   }
@@ -36,6 +49,15 @@ public final class ExportDecoder {
   private final Consumer<String> caveats;
   private final Ipfix ipfix;
   private final ScopeTable<Stream> streams = new ScopeTable<>();
+
+  /** By domain in any run, the stream that last had flows. */
+  private final ScopeTable<Stream> lastWithFlows = new ScopeTable<>();
+
+  /** The addresses at which two runs have taken turns in one domain. */
+  private final ScopeTable<Boolean> relays = new ScopeTable<>();
+
+  private final ScopeTable<Integer> devices = new ScopeTable<>();
+  private final RepeatedDatagrams repeats = new RepeatedDatagrams();
   private final SeenFlows seen = new SeenFlows();
   private int streamCount;
   private long records;
@@ -62,6 +84,9 @@ public final class ExportDecoder {
   }
 
   public void decode(Datagram datagram, Consumer<Sighting> out) {
+    if (repeats.has(datagram)) {
+      return;
+    }
     Export export;
     try {
       export = parse(datagram);
@@ -75,14 +100,47 @@ public final class ExportDecoder {
     countGap(stream, export);
     withoutTemplate += export.lacksTemplate() ? 1 : 0;
     records += export.records().size();
+    countUnread(stream, export);
+    int device = deviceOf(stream, export);
     for (RouterRecord record : export.records()) {
       if (mayBeOfAPrivateNetwork(record)) {
         caveats.accept(
             datagram.exporter()
                 + ": flows within tunnels that have no public end in --home accuse nobody, since a private network may use anyone's addresses");
       } else {
-        stream.flows.read(record, out);
+        // With no interface named, two domains may have sampled the same packets.
+        stream.flows.read(
+            record, record.point() == 0 || record.point() == ~0 ? stream.number : device, out);
       }
+    }
+  }
+
+  /** One interface may be split over domains, as a bundle is over line cards. */
+  private int deviceOf(Stream stream, Export export) {
+    if (!export.records().isEmpty()) {
+      Scope domain = export.domain().inRun(0);
+      if (stream.hasFlows && !stream.equals(lastWithFlows.get(domain))) {
+        relays.put(export.device(), true);
+      }
+      stream.hasFlows = true;
+      lastWithFlows.put(domain, stream);
+    }
+    if (relays.get(export.device()) != null) {
+      return stream.number;
+    }
+    int device = Objects.requireNonNullElse(devices.get(export.device()), stream.number);
+    devices.put(export.device(), device);
+    return device;
+  }
+
+  private void countUnread(Stream stream, Export export) {
+    long change = (long) READ_PER_UNREAD_SAMPLE * export.unreadSamples() - export.records().size();
+    stream.unread = Math.max(0, stream.unread + change);
+    if (stream.unread >= READ_PER_UNREAD_SAMPLE * LEAST_UNREAD_SAMPLES) {
+      stream.unread = 0;
+      caveats.accept(
+          export.domain().exporter()
+              + ": many samples are passed over, since they are later fragments, are cut short, or are not known to be IP; a flood of those is missed");
     }
   }
 
@@ -118,7 +176,9 @@ public final class ExportDecoder {
       stream =
           new Stream(
               new RouterFlows(
-                  statedRate, seen, streamCount++, caveat -> caveats.accept(name + caveat)));
+                  statedRate, seen, streamCount, caveat -> caveats.accept(name + caveat)),
+              streamCount);
+      streamCount++;
       streams.put(domain, stream);
     }
     return stream;

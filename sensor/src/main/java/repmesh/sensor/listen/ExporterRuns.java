@@ -1,6 +1,8 @@
 package repmesh.sensor.listen;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -35,6 +37,11 @@ final class ExporterRuns {
   private static final int LOST_PER_HEARD = 8;
   private static final long LONGEST_SILENCE_MILLIS = 3_600_000;
   private static final long SHARED_MILLIS = 600_000;
+  private static final int MOST_GAPS = 16;
+
+  /** So many datagrams may come before the rest of a gap does. */
+  private static final int MOST_IN_DOUBT = 16;
+
   private static final long NO_FIT = Long.MAX_VALUE;
   private static final String DROPPED =
       "records that may be another's are dropped until their templates are stated again";
@@ -46,6 +53,27 @@ final class ExporterRuns {
    * @param uptimeMillis null in IPFIX, which has none
    */
   record Header(Scope sender, int number, @Nullable Integer uptimeMillis, long atMillis) {}
+
+  /**
+   * Numbers that a sequence has skipped. A datagram among them was overtaken, or else the one after
+   * them was another router's. Only one that ends where they do shows the first.
+   */
+  private static final class Gap {
+    final int start;
+    final int end;
+    boolean isOwn;
+
+    /** A datagram has come that lies in it, and it is not yet known to be the sequence's own. */
+    boolean isInDoubt;
+
+    /** If they were another router's, they have replaced the run's own. */
+    boolean hasTemplatesAfter;
+
+    Gap(int start, int end) {
+      this.start = start;
+      this.end = end;
+    }
+  }
 
   /** The datagrams that one process has numbered in one domain. */
   private static final class Sequence {
@@ -64,10 +92,11 @@ final class ExporterRuns {
     /** It has taken a datagram that did not have the next number, for a loss or a miscount. */
     boolean hasGuessed;
 
-    /** The numbers that it skipped last. */
-    int gapStart;
+    final Deque<Gap> gaps = new ArrayDeque<>();
 
-    int gapEnd;
+    /** How many datagrams have come while a gap was in doubt. */
+    int inDoubt;
+
     boolean isVoided;
 
     /** How long its datagrams wait to be read, as after a pause of the sensor. */
@@ -105,8 +134,10 @@ final class ExporterRuns {
       lastTurn = turn;
       if (header.number != next) {
         hasGuessed = true;
-        gapStart = next;
-        gapEnd = header.number;
+        gaps.addFirst(new Gap(next, header.number));
+        if (gaps.size() > MOST_GAPS && !gaps.getLast().isInDoubt) {
+          gaps.removeLast();
+        }
       }
       heard += Math.max(0, header.number - last.number);
       lagMillis = Math.max(0, lagMillis + header.atMillis - last.atMillis - uptimeSince(header));
@@ -119,13 +150,21 @@ final class ExporterRuns {
           : header.uptimeMillis - last.uptimeMillis;
     }
 
-    boolean hasSkipped(Header header) {
-      return hasTemplates
-          && header.number != 0
-          && last.number - header.number <= MOST_OVERTAKING
-          && header.number - gapStart >= 0
-          && gapEnd - header.number > 0
-          && hasClockOf(header);
+    @Nullable Gap gapAround(Header header) {
+      if (!hasTemplates
+          || header.number == 0
+          || last.number - header.number > MOST_OVERTAKING
+          || !hasClockOf(header)) {
+        return null;
+      }
+      return gaps.stream()
+          .filter(it -> header.number - it.start >= 0 && it.end - header.number > 0)
+          .findFirst()
+          .orElse(null);
+    }
+
+    boolean isInDoubt() {
+      return inDoubt > 0;
     }
 
     /** Whether the sender of a lower number may have sent some of what this one took. */
@@ -156,11 +195,11 @@ final class ExporterRuns {
   private long count;
   private long turn;
 
-  /** That of the datagram that is being read, unless it seems to have been overtaken. */
+  /** That of the datagram that is being read. */
   private @Nullable Sequence current;
 
-  /** That which seems to have overtaken it, until the datagram is shown to fill its gap. */
-  private @Nullable Sequence overtaker;
+  /** Where that datagram lies, if it seems to have been overtaken. */
+  private @Nullable Gap lateIn;
 
   ExporterRuns(Consumer<String> caveats) {
     this.caveats = caveats;
@@ -169,22 +208,25 @@ final class ExporterRuns {
   /** Gives the datagram's domain in its run. */
   Scope find(Header header, boolean hasTemplates) {
     turn++;
-    if (overtaker != null) {
-      voidRun(overtaker);
-      overtaker = null;
-    }
+    lateIn = null;
     List<Sequence> known =
         Objects.requireNonNullElseGet(sequences.get(header.sender), ArrayList::new);
+    for (Sequence each : known) {
+      if (each.isInDoubt() && (hasTemplates || each.inDoubt++ > MOST_IN_DOUBT)) {
+        voidRun(each);
+      }
+    }
     Sequence found = bestFit(known, header);
     if (found == null) {
-      overtaker =
-          known.stream()
-              .filter(it -> !hasTemplates && it.hasSkipped(header))
-              .findFirst()
-              .orElse(null);
-      if (overtaker != null) {
-        current = null;
-        return header.sender.inRun(runOf(overtaker, header, known));
+      for (Sequence overtaker : known) {
+        Gap gap = hasTemplates ? null : overtaker.gapAround(header);
+        if (gap != null) {
+          current = overtaker;
+          lateIn = gap;
+          gap.isInDoubt = !gap.isOwn;
+          overtaker.inDoubt = Math.max(1, overtaker.inDoubt);
+          return header.sender.inRun(runOf(overtaker, header, known));
+        }
       }
       known.stream().filter(it -> it.mayHaveTakenFrom(header)).forEach(this::voidRun);
       found = begin(header, known);
@@ -208,6 +250,9 @@ final class ExporterRuns {
     sequences.put(header.sender, known);
     found.advanceTo(header, turn);
     found.hasTemplates |= hasTemplates;
+    if (hasTemplates) {
+      found.gaps.forEach(gap -> gap.hasTemplatesAfter = true);
+    }
     current = found;
     long run = runOf(found, header, known);
     if (found.isVoided && !found.hasTemplates && run == found.run) {
@@ -259,7 +304,8 @@ final class ExporterRuns {
       sequence.hasGuessed = false;
       sequence.isVoided = true;
       sequence.firstTurn = turn;
-      sequence.gapStart = sequence.gapEnd;
+      sequence.gaps.clear();
+      sequence.inDoubt = 0;
       newest.put(sequence.last.sender.inAllDomains(), sequence);
     }
   }
@@ -279,26 +325,31 @@ final class ExporterRuns {
   }
 
   /**
-   * The datagram that was found last should be followed by that sequence number. False if that
-   * shows that it may be of another run.
+   * The datagram that was found last should be followed by that sequence number. False if it may be
+   * of another run.
    */
   boolean expect(int next, boolean hadFlows) {
-    if (overtaker != null) {
-      if (next != overtaker.gapEnd) {
-        warn(overtaker.last, DROPPED);
+    Sequence sequence = Objects.requireNonNull(current);
+    if (lateIn != null) {
+      lateIn.isOwn |= next == lateIn.end;
+      lateIn.isInDoubt = !lateIn.isOwn;
+      if (lateIn.isInDoubt && lateIn.hasTemplatesAfter) {
+        warn(sequence.last, DROPPED);
+        voidRun(sequence);
         return false;
       }
-      overtaker = null;
-    }
-    if (current != null) {
-      current.next = next;
-      current.hasFlows |= hadFlows;
+      if (sequence.gaps.stream().noneMatch(gap -> gap.isInDoubt)) {
+        sequence.inDoubt = 0;
+      }
+    } else {
+      sequence.next = next;
+      sequence.hasFlows |= hadFlows;
       // Any process may begin at these.
       if (next != 0 && next != 1) {
-        lasts.put(current.last.sender.inRun(ANY_PORT), current);
+        lasts.put(sequence.last.sender.inRun(ANY_PORT), sequence);
       }
     }
-    return true;
+    return !sequence.isInDoubt();
   }
 
   private static @Nullable Sequence bestFit(List<Sequence> known, Header header) {

@@ -59,6 +59,7 @@ final class Ipfix {
     long bootMillis = Objects.requireNonNullElse(boots.get(domain), 0L);
     var flows = new ArrayList<RouterRecord>();
     int records = 0;
+    int unreadSamples = 0;
     boolean lacksTemplate = false;
     while (hasMoreThanPadding(in)) {
       int id = u16(in);
@@ -79,6 +80,7 @@ final class Ipfix {
           }
         } else if (record.isPacketSample()) {
           PacketHeader packet = record.packet();
+          unreadSamples += packet == null ? 1 : 0;
           if (packet != null) {
             flows.add(
                 packet.sampledAt(
@@ -123,7 +125,15 @@ final class Ipfix {
               + ": flows whose rate is stated only in another domain are dropped, since that may be another router's; give --sampling N, or if it is a relay, have it keep the routers' addresses");
       flows.clear();
     }
-    return new Export(domain, sequence, step, isIpfix, lacksTemplate, flows);
+    return new Export(
+        domain,
+        domain.inAllDomains().inRun(0),
+        sequence,
+        step,
+        isIpfix,
+        lacksTemplate,
+        flows,
+        unreadSamples);
   }
 
   private void readTemplates(ByteBuffer set, int setId, Scope domain) {

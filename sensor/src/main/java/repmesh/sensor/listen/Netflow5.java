@@ -32,8 +32,8 @@ final class Netflow5 {
     for (int i = 0; i < count; i++) {
       records.add(record(datagram, uptimeMillis, rate));
     }
-    return new Export(
-        Scope.ofDomain(datagram, VERSION, engine).inRun(0), sequence, count, true, false, records);
+    Scope domain = Scope.ofDomain(datagram, VERSION, engine).inRun(0);
+    return new Export(domain, domain.inAllDomains(), sequence, count, true, false, records, 0);
   }
 
   private static RouterRecord record(Datagram datagram, int uptimeMillis, int rate) {

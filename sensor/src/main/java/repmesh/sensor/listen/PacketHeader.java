@@ -54,7 +54,11 @@ record PacketHeader(
   /** {@code type} is Ethernet's number for what comes next, within so many tunnels. */
   private static @Nullable PacketHeader parse(ByteBuffer in, int type, int tunnels) {
     try {
-      if (!skipToIp(in, type)) {
+      int inner = skipLink(in, type);
+      if (inner == MPLS) {
+        return tunnels < MOST_TUNNELS + 1 ? parse(in, skipLabels(in), tunnels + 1) : null;
+      }
+      if (inner != V4 && inner != V6) {
         return null;
       }
       int first = u8(in);
@@ -87,7 +91,8 @@ record PacketHeader(
         isTunnelled);
   }
 
-  private static boolean skipToIp(ByteBuffer in, int first) {
+  /** Gives the type of what follows. */
+  private static int skipLink(ByteBuffer in, int first) {
     int type = first;
     if (type == BRIDGED) {
       skip(in, 12); // The hardware addresses.
@@ -100,17 +105,56 @@ record PacketHeader(
     if (type == PPPOE) {
       skip(in, 6);
       int inner = u16(in);
-      return inner == PPP_V4 || inner == PPP_V6;
+      return inner == PPP_V4 || inner == PPP_V6 ? V4 : 0;
     }
-    for (boolean isLabel = type == MPLS; isLabel; ) {
+    return type;
+  }
+
+  /**
+   * Labels do not say what follows them: IP, or a pseudowire's frame with or without a control word
+   * (RFC 4448). A hardware address may begin as either of the others does.
+   */
+  private static int skipLabels(ByteBuffer in) {
+    for (boolean isLabel = true; isLabel; ) {
       isLabel = (in.getInt() & LAST_LABEL) == 0;
     }
-    // A pseudowire's control word begins with four zeros, where IP has its version.
-    if (type == MPLS && in.hasRemaining() && (in.get(in.position()) & 0xf0) == 0) {
+    ByteBuffer rest = in.slice();
+    if (rest.hasRemaining() && (rest.get(0) & 0xf0) == 0 && isFrameAt(rest, 4)) {
       skip(in, 4);
-      return skipToIp(in, BRIDGED);
+      return BRIDGED;
     }
-    return type == V4 || type == V6 || type == MPLS;
+    return isFrameAt(rest, 0) && !isSurelyIp(rest) ? BRIDGED : V4;
+  }
+
+  private static boolean isFrameAt(ByteBuffer bytes, int start) {
+    ByteBuffer in = bytes.duplicate();
+    try {
+      skip(in, start);
+      int type = skipLink(in, BRIDGED);
+      int version = u8(in) >> 4;
+      return type == MPLS
+          || (type == V4 && (version == 4 || version == 6))
+          || (type == V6 && version == 6);
+    } catch (BufferUnderflowException _) {
+      return false;
+    }
+  }
+
+  /** By IPv4's checksum, or since both of IPv6's addresses are global. */
+  private static boolean isSurelyIp(ByteBuffer bytes) {
+    int first = bytes.get(0) & 0xff;
+    if (first >> 4 == 6) {
+      return bytes.limit() > 24 && (bytes.get(8) & 0xf0) == 0x20 && (bytes.get(24) & 0xf0) == 0x20;
+    }
+    int headerBytes = (first & 0xf) * 4;
+    if (first >> 4 != 4 || headerBytes < 20 || headerBytes > bytes.limit()) {
+      return false;
+    }
+    int sum = 0;
+    for (int at = 0; at < headerBytes; at += 2) {
+      sum += bytes.getChar(at);
+    }
+    return sum % 0xffff == 0;
   }
 
   private static @Nullable PacketHeader ofV4(ByteBuffer in, int headerBytes, int tunnels) {

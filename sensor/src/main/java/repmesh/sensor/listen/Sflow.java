@@ -40,24 +40,27 @@ final class Sflow {
           default -> 0;
         };
     // A relay sends for many agents from one address.
-    long agent = (long) take(in, agentBytes).hashCode() << 32 | u32(in);
+    long agent = (long) take(in, agentBytes).hashCode() << 32;
+    Scope device = Scope.ofDomain(datagram, 0, agent).inRun(0);
+    Scope subAgent = device.inDomain(agent | u32(in));
     int sequence = in.getInt();
     skip(in, 4); // The uptime.
     var records = new ArrayList<RouterRecord>();
+    int unread = 0;
     for (long left = u32(in); left > 0; left--) {
       int kind = in.getInt();
       ByteBuffer sample = take(in, u32(in));
       boolean isExpanded = kind == EXPANDED_FLOW_SAMPLE;
-      RouterRecord record =
-          kind == FLOW_SAMPLE || isExpanded
-              ? sample(sample, isExpanded, datagram.atMillis())
-              : null;
-      if (record != null) {
-        records.add(record);
+      if (kind == FLOW_SAMPLE || isExpanded) {
+        RouterRecord record = sample(sample, isExpanded, datagram.atMillis());
+        if (record == null) {
+          unread++;
+        } else {
+          records.add(record);
+        }
       }
     }
-    return new Export(
-        Scope.ofDomain(datagram, 0, agent).inRun(0), sequence, 1, false, false, records);
+    return new Export(subAgent, device, sequence, 1, false, false, records, unread);
   }
 
   private static @Nullable RouterRecord sample(ByteBuffer in, boolean isExpanded, long atMillis) {

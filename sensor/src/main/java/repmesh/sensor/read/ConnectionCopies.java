@@ -3,6 +3,7 @@ package repmesh.sensor.read;
 import java.security.SecureRandom;
 import java.util.Collections;
 import java.util.function.Consumer;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.Salt;
 
 /**
@@ -25,6 +26,7 @@ final class ConnectionCopies {
   private static final int MOST_FURTHER_TAPS = 3;
   private static final long ANY_LOGIN = 0;
   private static final long COMPLETED_LOGIN = 1;
+  private static final long ANY_TRY = 2;
   private static final Salt SALT = Salt.draw(new SecureRandom());
   private static final int SLOTS = 1 << 18;
 
@@ -65,6 +67,11 @@ final class ConnectionCopies {
     return count(flow, sourcePort, flow.destination().hash(SALT), RETRY_MILLIS) > 0;
   }
 
+  /** Whether the source has made more tries from that port than one connection's. */
+  boolean reusesPort(Prefix source, int sourcePort, long atMillis) {
+    return count(source, atMillis, sourcePort, ANY_TRY, RETRY_MILLIS) > MOST_RETRIES;
+  }
+
   private static void pass(Flow flow, int earlier, int mostCopies, Consumer<Sighting> out) {
     if (earlier == mostCopies + 1) {
       Collections.nCopies(earlier, flow).forEach(out);
@@ -75,12 +82,16 @@ final class ConnectionCopies {
 
   /** Counts the record, and tells how many came before it. With no port, none is known to have. */
   private int count(Flow flow, int sourcePort, long rest, int windowMillis) {
+    return count(flow.source(), flow.atMillis(), sourcePort, rest, windowMillis);
+  }
+
+  private int count(Prefix source, long atMillis, int sourcePort, long rest, int windowMillis) {
     if (sourcePort == 0) {
       return 0;
     }
-    long hash = SALT.mix(SALT.mix(flow.source().hash(SALT), sourcePort), rest);
+    long hash = SALT.mix(SALT.mix(source.hash(SALT), sourcePort), rest);
     int check = (int) (hash >>> 32);
-    int millis = (int) flow.atMillis();
+    int millis = (int) atMillis;
     int at = slotOf((int) hash & (SLOTS - WAYS), check, millis);
     if (checks[at] != check || ageMillis(at, millis) > windowMillis) {
       checks[at] = check;

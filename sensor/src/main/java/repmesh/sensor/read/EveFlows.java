@@ -13,10 +13,23 @@ final class EveFlows {
 
   private static final int VLAN_TAG_BYTES = 4;
 
+  /**
+   * Ethernet pads a frame to this. Where Suricata sees no frames, it is the size of Linux's SYN.
+   */
+  private static final int PADDED_BYTES = 60;
+
+  private static final int LEAST_TCP_FRAME_BYTES = 54;
+  private static final int MOST_SYN_FRAME_BYTES = 94;
+
+  /** The longest SYN that is padded. */
+  private static final int HAND_MADE_SYN_BYTES = 44;
+
   private final Sampling sampling;
   private final TapSides tap;
   private final ConnectionCopies copies = new ConnectionCopies();
   private final Times ends = new Times(ZoneOffset.UTC);
+  private boolean hasShownFrames;
+  private boolean hasShownBarePackets;
 
   EveFlows(int statedRate, Consumer<String> caveats) {
     sampling = Sampling.ofOwnCounts(statedRate, caveats);
@@ -40,6 +53,10 @@ final class EveFlows {
       // Suricata logs all that it holds at once when it stops. Sessions, logged long after their
       // end, must stay news.
       boolean hasOwnTime = !fate.gotThrough() && row.find("flow.end") != null;
+      long bytes =
+          fate == Fate.REFUSED && packets > 0 && isPadded(row, source, packets, atMillis)
+              ? packets * HAND_MADE_SYN_BYTES
+              : bytes(row, packets, fate.isSession() ? row.count("vlan#") : 0);
       Flow flow =
           sampling.estimate(
               new Flow(
@@ -49,7 +66,7 @@ final class EveFlows {
                       row.port("dest_port"),
                       fate,
                       packets,
-                      bytes(row, packets, fate.isSession() ? row.count("vlan#") : 0),
+                      bytes,
                       row.millis("flow.age"))
                   .withPayload(mayHavePayload(row)),
               row.find("flow.age") != null);
@@ -65,6 +82,21 @@ final class EveFlows {
   private static long bytes(Row row, long packets, long tags) {
     long framing = ETHERNET_BYTES + tags * VLAN_TAG_BYTES;
     return Math.max(0, row.count("flow.bytes_toserver") - packets * framing);
+  }
+
+  /**
+   * Whether these SYNs were shorter than their frames. A SYN has whole words, so other sizes show
+   * what the log counts. Until they have, a source that keeps its port is no operating system.
+   */
+  private boolean isPadded(Row row, Prefix source, long packets, long atMillis) {
+    long bytes = row.count("flow.bytes_toserver");
+    long size = bytes % packets == 0 ? bytes / packets : 0;
+    hasShownBarePackets |= size > 0 && size < LEAST_TCP_FRAME_BYTES;
+    hasShownFrames |= size <= MOST_SYN_FRAME_BYTES && size % Integer.BYTES == 2;
+    return size == PADDED_BYTES
+        && !source.v6()
+        && !hasShownBarePackets
+        && (hasShownFrames || copies.reusesPort(source, row.port("src_port"), atMillis));
   }
 
   private static boolean mayHavePayload(Row row) {

@@ -57,6 +57,11 @@ public final class RouterFlows {
   }
 
   public void read(RouterRecord stated, Consumer<Sighting> out) {
+    read(stated, exporter, out);
+  }
+
+  /** Exporters with the same {@code device} share their interfaces. */
+  public void read(RouterRecord stated, int device, Consumer<Sighting> out) {
     RouterRecord record = samplesWholeFlows(stated) ? stated.unsampled() : stated;
     if (record.packets() == 0 && record.flags() == 0) {
       caveats.accept("records that count no packets, such as a firewall's events, say nothing");
@@ -86,7 +91,7 @@ public final class RouterFlows {
     if (fate != null) {
       Flow scaled = estimate(record, fate);
       // A reply accuses nobody, so it takes no room from the flows that could.
-      Flow news = fate == Fate.REPLY ? scaled : seen.add(record, exporter, scaled);
+      Flow news = fate == Fate.REPLY ? scaled : seen.add(record, device, scaled);
       if (news != null && !mayBeASynAck(record, news)) {
         Flow marked = !news.fate().isFailure() && mayBeInduced(record) ? news.induced() : news;
         seen.copies().passLoginOnce(markedIfUntimed(record, marked), record.sourcePort(), out);
@@ -277,7 +282,7 @@ public final class RouterFlows {
   }
 
   /** With these sizes of options a packet is a SYN. One of 40, 52 or 64 bytes may be a bare ACK. */
-  private static boolean areSyns(RouterRecord record) {
+  static boolean areSyns(RouterRecord record) {
     long size = meanBytes(record);
     return record.bytes() % record.packets() == 0
         && (size == BARE_SYN_BYTES || size == 48 || size == 60);

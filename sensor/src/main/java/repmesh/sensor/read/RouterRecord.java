@@ -62,6 +62,10 @@ public record RouterRecord(
     return with(flags, packets, bytes, 1);
   }
 
+  RouterRecord withFlags(int own) {
+    return with(own, packets, bytes, sampling);
+  }
+
   /** For a record that counts nothing, and stands for one packet. */
   RouterRecord withPacket(int itsFlags, int itsBytes) {
     return with(itsFlags, 1, itsBytes, sampling);

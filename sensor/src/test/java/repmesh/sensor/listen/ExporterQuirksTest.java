@@ -327,7 +327,8 @@ class ExporterQuirksTest {
     String sample = Exports.sflow("0800" + Exports.IP_PACKET);
     assertThat(decode(sample)).hasSize(1);
     assertThat(decode(sample.replace("00000001 000003e8", "00000002 000003e8"))).isEmpty();
-    assertThat(decode(sample)).hasSize(1);
+    String next = sample.replace("c0000201 00000000 00000001", "c0000201 00000000 00000002");
+    assertThat(decode(next)).hasSize(1);
   }
 
   @Test

@@ -338,6 +338,112 @@ class RelaysAndTunnelsTest {
     assertThat(detectors.conclude()).hasSize(verdicts);
   }
 
+  /** Each number is a datagram with one SYN. The rest of the run follows in order. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"3 1 2 4 5 6", "3 2 1 4 5 6", "2 4 1 3 5 6", "4 2 5 1 3 6", "2 3 4 5 3 6"})
+  void datagramsThatAreOvertakenOrRepeatedCostNoTemplates(String order) {
+    ipfix(5_000, PLAIN + RATE);
+    for (String number : order.split(" ", -1)) {
+      ipfix(5_000 + Integer.parseInt(number), set(256, FLOW.replace("9c40", "800" + number)));
+    }
+    for (int number = 7; number < 40; number++) {
+      assertThat(ipfix(5_000 + number, syn())).hasSize(1);
+    }
+    assertThat(caveats).isEmpty();
+  }
+
+  @Test
+  void aGapThatIsNeverClosedMayBeAnotherRoutersAndNothingIsReadMeanwhile() {
+    ipfix(5_000, PLAIN + RATE);
+    ipfix(5_100, syn());
+    ipfix(5_001, syn());
+    for (int i = 1; i < 40; i++) {
+      assertThat(ipfix(5_100 + i, syn())).isEmpty();
+    }
+    assertThat(caveats).anyMatch(caveat -> caveat.contains("dropped"));
+  }
+
+  /** A flood is 600 samples. */
+  @ParameterizedTest
+  @CsvSource({"400,1,2,0", "700,1,2,1", "700,4,1,1", "400,4,1,0"})
+  void aSampleCountsOnceWhicheverSubAgentSendsItAndHoweverOften(
+      int samples, int subAgents, int copies, int verdicts) {
+    for (int i = 0; i < samples; i++) {
+      String packet =
+          "0800 4500 0080 00000000 4011 0000" + ENDS + "%04x 0050".formatted(40_000 + i);
+      String header = "c0000201 %08x %08x".formatted(i % subAgents, i / subAgents);
+      for (int copy = 0; copy < copies; copy++) {
+        decode(Exports.sflow(packet).replace("c0000201 00000000 00000001", header));
+      }
+    }
+    assertThat(detectors.conclude()).hasSize(verdicts);
+  }
+
+  /** From two ports, one domain is two routers, which may both have seen the packets. */
+  @ParameterizedTest
+  @CsvSource({"2,1", "1,0"})
+  void theLineCardsOfOneInterfaceAddUp(int otherDomain, int verdicts) {
+    String template = set(0, "0100 000a 000a 0001 0022 0002" + FIELDS);
+    for (int i = 0; i < 800; i++) {
+      port = 50_000 + i % 2;
+      String flow = "05 03e8" + ENDS + "%04x 0035 11 00 00000001 %016x".formatted(40_000 + i, 80);
+      netflow9(
+          1_000 * (i % 2) + i / 2,
+          4_096,
+          i % 2 == 0 ? 1 : otherDomain,
+          (i < 2 ? template : "") + set(256, flow));
+    }
+    assertThat(detectors.conclude()).hasSize(verdicts);
+  }
+
+  /** What comes between the last label and IP. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "00000000 020000000001 020000000002 0800",
+        "000000000001 020000000002 0800",
+        "440000000001 020000000002 0800",
+        "640000000001 020000000002 8100 0001 0800",
+        "a80000000001 020000000002 0800"
+      })
+  void whatMplsCarriesIsReadAsATunnelsFlow(String between) {
+    String datagram = Exports.sflow("8847 00010040 00020140" + between + IP_PACKET);
+    assertThat(decode(datagram)).extracting(Flow::source).containsExactly(VISITOR);
+    decoder = new ExportDecoder(Sampling.UNSTATED, _ -> false, caveats::add);
+    assertThat(decode(datagram)).isEmpty();
+    assertThat(caveats).singleElement().asString().contains("no public end");
+  }
+
+  @Test
+  void manySamplesThatCannotBeReadAreReported() {
+    for (int i = 0; i < 100; i++) {
+      decode(Exports.sflow("88e7 %08x".formatted(i)));
+    }
+    assertThat(caveats).singleElement().asString().contains("passed over");
+  }
+
+  /** One packet, with nProbe's count of the answers or a router's of the same packet. */
+  @ParameterizedTest
+  @CsvSource({
+    "40000,23,16,40,1",
+    "40000,23,16,44,1",
+    "40000,443,12,60,1",
+    "40000,443,12,44,0",
+    "25565,9000,16,40,0"
+  })
+  void theFlagsOfTheAnswersAreNotTheSources(
+      int from, int to, String flags, int outBytes, int tries) {
+    String flow =
+        "01 %02x".formatted(outBytes)
+            + ENDS
+            + "%04x %04x 06 %s 00000001 %016x".formatted(from, to, flags, 44);
+    assertThat(ipfix(0, set(2, "0100 000a 0018 0001 0017 0001" + FIELDS) + set(256, flow)))
+        .filteredOn(it -> it.fate() == Flow.Fate.REFUSED)
+        .hasSize(tries);
+  }
+
   private List<Flow> sampled(String protocolAndPayload) {
     return decode(
         Exports.sflow(
