@@ -9,7 +9,7 @@
 **Fix.** `AnswerWindow` times every large answer, late or not, and keeps the best rate of 10 s. Upkeep asks only for what that rate brings in half a second and a round trip, and `AskProof` says how much. No holder is late before the link has had twice the time for all that was asked. After a rest the window begins at 32 kB.
 
 **The same mistake elsewhere.** The refill asked six holders for 128 kB each, and `ClaimFetcher` for 512 kB every half second. Both now share the window, and may always have one question open, so repair yields to them.
-An author's backlog was sent behind its answers to refills and repairs. Those now get a third to a half of its link, and are dropped when they are old.
+[An author's backlog](backlog-jams-thin-link.md) had a further cause.
 
 **Options that lost.**
 

@@ -171,11 +171,6 @@ public final class Gossip {
     relayer.publish(Item.of(heartbeat));
   }
 
-  /** The same for a page of this node's own that no holder is asked to store yet. */
-  public void publish(Page page, Sections sections) {
-    relayer.publish(Item.of(page, sections));
-  }
-
   /**
    * Hears a page that came straight from its author, who may be this node. The caller has checked
    * its signature. With the sections of its heartbeat, it is relayed to this node's cell too.

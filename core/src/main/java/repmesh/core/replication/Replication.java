@@ -148,7 +148,7 @@ public final class Replication {
             markReceipts);
     placement = new Placement(peers, membership);
     rounds = new Rounds(peers, router, machine.clock(), gossip, placement, holder, diagnostics);
-    window = new TailWindow(machine.clock(), membership, file, rounds, gossip, pages);
+    window = new TailWindow(machine.clock(), membership, file, rounds, pages);
     recovery =
         new Recovery(
             machine,

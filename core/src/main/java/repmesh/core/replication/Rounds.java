@@ -103,6 +103,11 @@ final class Rounds {
   /** Those that have lately ended. Their receipts lapse as those of a page that waits do. */
   private final NavigableMap<Long, Round> ended = new TreeMap<>();
 
+  /**
+   * By page that waits for its turn, the relays that it was sent to over a link that is still up.
+   */
+  private final NavigableMap<Long, IntSet> sentAhead = new TreeMap<>();
+
   /** The last page that was stored. More marks may be needed to acknowledge it. */
   private @Nullable Round lastStored;
 
@@ -145,6 +150,7 @@ final class Rounds {
   /** The log goes on from a tail that an earlier run has signed, and is stored up to that page. */
   void resumeAfter(long storedPage) {
     rounds.tailMap(storedPage, false).clear();
+    sentAhead.clear();
     lastPage = storedPage;
     storedThrough = storedPage;
   }
@@ -163,9 +169,26 @@ final class Rounds {
       completed++;
     } else if (!rounds.containsKey(number)) {
       var round = new Round(new Store(stored, sections), clock.uptimeMillis());
+      for (int seat : sentAhead.getOrDefault(number, IntSet.of())) {
+        round.sentTo.put(seat, 0);
+        round.keepers.add(seat);
+      }
+      sentAhead.headMap(number, true).clear();
       rounds.put(number, round);
       send(round);
     }
+  }
+
+  /**
+   * Has a page relayed before its turn. It goes with its requests' keys, so that it need not go
+   * again: or a backlog would triple the load of the link that it waits for.
+   */
+  void sendAhead(StoredPage stored, Sections sections) {
+    gossip.fromAuthor(stored.page(), sections);
+    IntList relays = router.relays();
+    peers.send(relays, new Store(stored, sections));
+    sentAhead.put(
+        stored.page().number(), IntOpenHashSet.toSet(relays.intStream().filter(peers::isUp)));
   }
 
   /** A request of that page has timed out, so its retry is only the rest of the same wait. */
@@ -277,6 +300,7 @@ final class Rounds {
    */
   void forget(int peer) {
     tally.forget(peer);
+    sentAhead.values().forEach(seats -> seats.remove(peer));
     rounds.values().forEach(round -> round.forget(peer));
     ended.values().forEach(round -> round.forget(peer));
   }

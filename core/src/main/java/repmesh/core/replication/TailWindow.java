@@ -2,7 +2,6 @@ package repmesh.core.replication;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Clock;
 import repmesh.core.log.Head;
 import repmesh.core.log.PageStore;
@@ -12,7 +11,7 @@ import repmesh.core.membership.Membership;
 
 /**
  * Hands the tail's pages to {@link Rounds} in their order, a few at a time. A page that has to wait
- * for that is gossiped at once, so the seats in reach pool it though nobody can acknowledge it.
+ * for that is relayed at once, so the seats in reach pool it though nobody can acknowledge it.
  */
 final class TailWindow {
   /** On their way at once, however long the oldest has waited. */
@@ -33,7 +32,6 @@ final class TailWindow {
   private final Membership membership;
   private final TailFile file;
   private final Rounds rounds;
-  private final Gossip gossip;
   private final PageStore pages;
   private @Nullable Head resumed;
   private long begunThrough;
@@ -44,18 +42,11 @@ final class TailWindow {
   /** The tail may go further, while it is being saved or follows the log. */
   private long lastPage;
 
-  TailWindow(
-      Clock clock,
-      Membership membership,
-      TailFile file,
-      Rounds rounds,
-      Gossip gossip,
-      PageStore pages) {
+  TailWindow(Clock clock, Membership membership, TailFile file, Rounds rounds, PageStore pages) {
     this.clock = clock;
     this.membership = membership;
     this.file = file;
     this.rounds = rounds;
-    this.gossip = gossip;
     this.pages = pages;
   }
 
@@ -93,7 +84,7 @@ final class TailWindow {
   void send(StoredPage stored, Sections sections) {
     if (isFull()) {
       keep(stored);
-      gossip.publish(stored.page(), sections);
+      rounds.sendAhead(stored, sections);
     } else {
       begunThrough++;
       rounds.begin(stored, sections);

@@ -5,7 +5,9 @@ import static repmesh.lab.scenario.ScriptedMesh.SAID;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,21 +72,29 @@ class ThinLinksTest {
     assertThat(wiped).matches(ScriptedMesh::isFresh);
   }
 
+  /** Its load takes a third of its link, so it never catches up if each page goes three times. */
   @Test
-  void anAuthorStoresItsBacklogInTheTimeOfThreeCopiesForEachSeat() {
+  void anAuthorStoresItsBacklogWhileItsLoadGoesOn() {
     ScriptedMesh mesh = ScriptedMesh.started(SEATS);
-    SimulatedMachine author = mesh.seat(0);
-    author.setBytesPerSecond(BYTES_PER_SECOND);
-    Runnable heal = mesh.cut(List.of(author));
-    for (int request = 0; request < 100; request++) {
-      ScriptedMesh.post(List.of(author), verdicts(request, 1));
-      mesh.pass(5);
+    List<SimulatedMachine> author = mesh.seats(0, 1);
+    author.getFirst().setBytesPerSecond(BYTES_PER_SECOND);
+    mesh.after(30_000, mesh.cut(author));
+    var random = new SplittableRandom(1);
+    List<Outcome> last = List.of();
+    for (int second = 0; second < 90; second++) {
+      List<Entry> entries =
+          Stream.generate(() ->
+                  new Prefix(
+                      true, 0x2a0fL << 48 | random.nextInt() & 0xffffffffL, random.nextLong(), 128))
+              .map(prefix -> new Entry(Kind.ATTACK, prefix, Category.SCAN, 1))
+              .limit(700)
+              .toList();
+      last = ScriptedMesh.post(author, entries);
+      mesh.pass(1_000);
     }
-    mesh.pass(25_000);
-    heal.run();
-    mesh.pass(3 * (SEATS - 1) * 1_000 * bytesOfLog(author, author) / BYTES_PER_SECOND);
+    mesh.pass(4_000);
 
-    assertThat(mesh.post(author, SAID, null)).isInstanceOf(Outcome.Acknowledged.class);
+    assertThat(last).singleElement().isInstanceOf(Outcome.Acknowledged.class);
     assertThat(mesh.members()).allMatch(ScriptedMesh::isFresh);
   }
 
