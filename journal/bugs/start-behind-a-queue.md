@@ -6,7 +6,7 @@
 
 **Cause.** An answer shows only that the time is no earlier than it says. A node kept its own clock if that was up to half the round trip ahead, and 1 s at most. But a queue delays one way, and by seconds.
 
-**Fix.** `MeshClock.delayMillis` allows the whole of the usual round trip.
+**Fix.** `MeshClock.delayMillis` allows the whole of an honest seat's round trip. The median of all readings was not enough: where one answer suffices, that is the node's own, which takes no time.
 
 **What it costs.** A node whose clock is fast by less than that round trip keeps the error, until quicker answers show it. One whose clock is further off is still behind by the delay of one way until then.
 

@@ -269,12 +269,15 @@ public final class MeshClock {
   }
 
   /**
-   * The usual round trip, all of which the answers may have spent in a queue. Or else each restart
-   * in an overload would lose that much, and take old news for new.
+   * An honest seat's round trip, all of which the answers may have spent in a queue. Or else each
+   * restart in an overload would lose that much, and take old news for new.
    */
-  private static long delayMillis(TimeReadings readings) {
+  private long delayMillis(TimeReadings readings) {
+    LiarBound liars = liars();
     long tripMillis =
-        readings.reachedBy(readings.count() / 2 + 1, it -> it.latestOffset() - it.offset());
+        liars.isExceededBy(readings)
+            ? liars.highest(readings, it -> it.latestOffset() - it.offset())
+            : 0;
     return PRECISION_MILLIS + tripMillis;
   }
 

@@ -141,14 +141,19 @@ class TimeServiceTest {
     assertWritesAndBlocks(LATER);
   }
 
-  @Test
-  void aNodeThatStartsBehindAQueueKeepsItsRightClock() {
-    SimulatedMachine late = all.getFirst();
+  /** Among three, the first answer is enough. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 7})
+  void aNodeThatStartsBehindAQueueKeepsItsRightClock(int seats) {
+    ScriptedMesh small = ScriptedMesh.started(seats);
+    SimulatedMachine late = small.seat(0);
+    small.seat(1).kill();
     late.setLateMillis(3_000);
-    restart(List.of(late));
+    ScriptedMesh.restart(late);
+    small.pass(20_000);
 
     assertThat(late.meshCore().status().meshMillis())
-        .isBetween(mesh.meshMillis() - 500, mesh.meshMillis() + 500);
+        .isBetween(small.meshMillis() - 500, small.meshMillis() + 500);
   }
 
   @ParameterizedTest
