@@ -75,6 +75,13 @@ public enum Scenario {
   DRIPPED_HANDOVERS,
   INTERVENTIONS;
 
+  /**
+   * A fifth of the random seeds are starved. That is not drawn, so the others keep their course.
+   */
+  Scenario forSeed(long seed) {
+    return this == RANDOM && (seed % 10 == 3 || seed % 10 == 7) ? OVERLOAD : this;
+  }
+
   /** 0 for a short life, 1 for a short hold too, 4 for a hold of minutes, or else the default. */
   int drawRules(RandomGenerator random) {
     return switch (this) {

@@ -38,7 +38,7 @@ public record Simulation(Scenario scenario, OptionalInt nodes, EventLog trace, W
     SeedRun run = SeedRun.of(plan, random, trace);
     SeedResult.Failure failure = null;
     try {
-      watchdog.watch(() -> play(scenario, run));
+      watchdog.watch(() -> play(scenario.forSeed(seed), run));
     } catch (Violation e) {
       failure = new SeedResult.Failure(e.invariant(), String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
