@@ -10,4 +10,4 @@
 
 **Test.** `RelaysAndTunnelsTest.whatMplsCarriesIsReadAsATunnelsFlow`
 
-**Cost.** Labelled samples with no public end at home accuse nobody, and labelled samples show no [use](../services-in-use.md).
+**Cost.** Labelled samples with no public end at home accuse nobody.

@@ -10,6 +10,7 @@ import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.read.MergedFlags;
 import repmesh.sensor.read.Ports;
 import repmesh.sensor.read.RouterRecord;
+import repmesh.sensor.read.RouterRecord.Wrapping;
 import repmesh.sensor.read.Sampling;
 
 /** The values of one record of NetFlow v9 or IPFIX. It is used again for the next. */
@@ -213,7 +214,7 @@ final class DataRecord {
             rate,
             point(),
             mayWrap,
-            outerBytes > 0);
+            outerBytes > 0 ? Wrapping.TUNNEL : Wrapping.NONE);
     return get(Element.PACKETS) > 0 && get(Element.OUT_PACKETS) > 0
         ? MergedFlags.apply(flow, get(Element.OUT_PACKETS), get(Element.OUT_BYTES))
         : flow;
@@ -236,7 +237,7 @@ final class DataRecord {
         flow.sampling(),
         flow.point(),
         flow.mayWrap(),
-        flow.isTunnelled());
+        flow.wrapping());
   }
 
   /** For each packet. Datagrams of unknown size may be a stream's or a reflector's. */

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.read.RouterRecord;
+import repmesh.sensor.read.RouterRecord.Wrapping;
 
 /** NetFlow version 5, whose records have one layout. */
 final class Netflow5 {
@@ -72,6 +73,6 @@ final class Netflow5 {
         rate,
         point,
         true,
-        false);
+        Wrapping.NONE);
   }
 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.read.Ports;
 import repmesh.sensor.read.RouterRecord;
+import repmesh.sensor.read.RouterRecord.Wrapping;
 import repmesh.sensor.read.Sampling;
 
 /** The IP and transport headers of one packet: the innermost that its sample holds. */
@@ -21,7 +22,7 @@ record PacketHeader(
     int port,
     int flags,
     long bytes,
-    boolean isTunnelled) {
+    Wrapping wrapping) {
   private static final int V4 = 0x0800;
   private static final int V6 = 0x86dd;
   private static final int VLAN = 0x8100;
@@ -56,7 +57,14 @@ record PacketHeader(
     try {
       int inner = skipLink(in, type);
       if (inner == MPLS) {
-        return tunnels < MOST_TUNNELS + 1 ? parse(in, skipLabels(in), tunnels + 1) : null;
+        // A pseudowire may carry labels again.
+        while (inner == MPLS) {
+          inner = skipLink(in, skipLabels(in));
+        }
+        PacketHeader carried = inner == V4 || inner == V6 ? parse(in, inner, tunnels) : null;
+        return carried == null || carried.wrapping == Wrapping.TUNNEL
+            ? carried
+            : carried.labelled();
       }
       if (inner != V4 && inner != V6) {
         return null;
@@ -70,6 +78,11 @@ record PacketHeader(
     } catch (BufferUnderflowException _) {
       return null;
     }
+  }
+
+  private PacketHeader labelled() {
+    return new PacketHeader(
+        protocol, source, destination, sourcePort, port, flags, bytes, Wrapping.LABELS);
   }
 
   RouterRecord sampledAt(long atMillis, int rate, int point) {
@@ -88,7 +101,7 @@ record PacketHeader(
         rate == 1 ? Sampling.EACH_PACKET : rate,
         point,
         false,
-        isTunnelled);
+        wrapping);
   }
 
   /** Gives the type of what follows. */
@@ -207,7 +220,14 @@ record PacketHeader(
     return inner != null
         ? inner
         : new PacketHeader(
-            protocol, source, destination, sourcePort, port, flags, bytes, tunnels > 0);
+            protocol,
+            source,
+            destination,
+            sourcePort,
+            port,
+            flags,
+            bytes,
+            tunnels > 0 ? Wrapping.TUNNEL : Wrapping.NONE);
   }
 
   private static @Nullable PacketHeader within(ByteBuffer in, int protocol, int port, int tunnels) {

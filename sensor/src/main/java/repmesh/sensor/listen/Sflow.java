@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.read.RouterRecord;
+import repmesh.sensor.read.RouterRecord.Wrapping;
 import repmesh.sensor.read.Sampling;
 
 /** sFlow version 5, in which each record is one sampled packet. */
@@ -123,6 +124,6 @@ final class Sflow {
         (char) in.getInt(),
         in.getInt() & 0xff,
         bytes,
-        false);
+        Wrapping.NONE);
   }
 }

@@ -83,7 +83,7 @@ final class NfdumpReader implements LogReader {
             Sampling.UNSTATED,
             row.textOr("ra", "").hashCode(),
             true,
-            false);
+            RouterRecord.Wrapping.NONE);
     RouterRecord record =
         FirewallEvents.apply(stated, row.count("event_id"), row.count("xevent_id"));
     if (record != null) {

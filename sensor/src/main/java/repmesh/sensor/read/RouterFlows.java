@@ -101,7 +101,8 @@ public final class RouterFlows {
 
   /** A stranger chooses its own port, so only the source's can show that the source is a client. */
   private static boolean mayBeInduced(RouterRecord record) {
-    if (record.isTunnelled() || Ports.isUsualForServices(record.sourcePort())) {
+    if (record.wrapping() == RouterRecord.Wrapping.TUNNEL
+        || Ports.isUsualForServices(record.sourcePort())) {
       return true;
     }
     return record.protocol() == RouterRecord.TCP

@@ -14,7 +14,6 @@ import repmesh.core.log.entry.Prefix;
  *     {@link Sampling#UNSTATED}
  * @param point the interface at which the router saw it, or 0
  * @param mayWrap whether the count of bytes may have had only 32 bits
- * @param isTunnelled whether it was unpacked from a tunnel, where both directions can be forged
  */
 public record RouterRecord(
     long endMillis,
@@ -31,7 +30,7 @@ public record RouterRecord(
     int sampling,
     int point,
     boolean mayWrap,
-    boolean isTunnelled) {
+    Wrapping wrapping) {
   public static final int ICMP = 1;
   public static final int TCP = 6;
   public static final int UDP = 17;
@@ -45,6 +44,19 @@ public record RouterRecord(
   public static final int ETHERNET = 143;
 
   public static final long UNKNOWN_DURATION = -1;
+
+  /** What the flow was unpacked from. */
+  public enum Wrapping {
+    NONE,
+    /** MPLS alone. It may carry a private network, but a stranger cannot label a packet. */
+    LABELS,
+    /** One over IP, where anyone can forge both directions. */
+    TUNNEL
+  }
+
+  public boolean isTunnelled() {
+    return wrapping != Wrapping.NONE;
+  }
 
   /** Whether it is a tunnel's, and says nothing of the flows within. */
   boolean hidesFlows() {
@@ -87,6 +99,6 @@ public record RouterRecord(
         rate,
         point,
         mayWrap,
-        isTunnelled);
+        wrapping);
   }
 }

@@ -417,6 +417,18 @@ class RelaysAndTunnelsTest {
   }
 
   @Test
+  void aCallShowsUseUnderLabelsButNotWithinATunnelThatAStrangerCanSend() {
+    String call = "4500 0080 00000000 4011 0000" + ENDS + "9c40 0035";
+    assertThat(decode(Exports.sflow("8847 00020140" + call)))
+        .extracting(Flow::mayBeInduced)
+        .containsExactly(false);
+    String outer = "4500 0094 00000000 4004 0000 c0000209 cb007109";
+    assertThat(decode(Exports.sflow("8847 00020140" + outer + call)))
+        .extracting(Flow::mayBeInduced)
+        .containsExactly(true);
+  }
+
+  @Test
   void manySamplesThatCannotBeReadAreReported() {
     for (int i = 0; i < 100; i++) {
       decode(Exports.sflow("88e7 %08x".formatted(i)));
