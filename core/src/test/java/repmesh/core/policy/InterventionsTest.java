@@ -15,6 +15,7 @@ import static repmesh.core.policy.PolicyChange.REMOVE;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -266,7 +267,8 @@ class InterventionsTest {
     assertThat(away.core().decisions().blocks()).hasSize(surge.length);
     assertThat(surge)
         .allMatch(it ->
-            away.core().decisions().pooledBlock(it.prefix()).sinceMillis() > sinceMillis + 5_000);
+            Objects.requireNonNull(away.core().decisions().pooledBlock(it.prefix())).sinceMillis()
+                > sinceMillis + 5_000);
   }
 
   @Test
@@ -591,7 +593,7 @@ class InterventionsTest {
   }
 
   private long untilMillis(Prefix prefix) {
-    return away.core().decisions().pooledBlock(prefix).untilMillis();
+    return Objects.requireNonNull(away.core().decisions().pooledBlock(prefix)).untilMillis();
   }
 
   private void restart(TestNode node) {
