@@ -1,6 +1,5 @@
 package repmesh.core.table;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.ArrayList;
@@ -22,8 +21,8 @@ public final class CompactMap<K extends Salted, V> extends AbstractMap<K, V> {
 
   private final Salt salt;
 
-  /** Linear probing, at most half full. A slot has a hash, and its entry's place plus 1. */
-  private long[] index = new long[2 * LEAST_ENTRIES];
+  /** Linear probing, at most two thirds full. A slot has a hash, and its entry's place plus 1. */
+  private long[] index = new long[slotsFor(LEAST_ENTRIES)];
 
   /** Each key, and then its value. A removed one leaves nulls. */
   private @Nullable Object[] entries = new Object[2 * LEAST_ENTRIES];
@@ -97,7 +96,7 @@ public final class CompactMap<K extends Salted, V> extends AbstractMap<K, V> {
     while (first < end && entries[2 * first] == null) {
       first++;
     }
-    if (entries.length > 32 * Math.max(size, LEAST_ENTRIES)) {
+    if (entries.length > 8 * Math.max(size, LEAST_ENTRIES)) {
       rebuild();
     }
     return before;
@@ -105,7 +104,7 @@ public final class CompactMap<K extends Salted, V> extends AbstractMap<K, V> {
 
   @Override
   public void clear() {
-    index = new long[2 * LEAST_ENTRIES];
+    index = new long[slotsFor(LEAST_ENTRIES)];
     entries = new Object[2 * LEAST_ENTRIES];
     first = 0;
     end = 0;
@@ -176,8 +175,7 @@ public final class CompactMap<K extends Salted, V> extends AbstractMap<K, V> {
 
   /** The key's slot, or the complement of the free one where it belongs. */
   private int find(Salted key, int hash) {
-    int mask = index.length - 1;
-    for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
+    for (int slot = homeOf(hash, index); ; slot = after(slot, index)) {
       long taken = index[slot];
       if (taken == 0) {
         return ~slot;
@@ -190,10 +188,9 @@ public final class CompactMap<K extends Salted, V> extends AbstractMap<K, V> {
 
   /** Moves back each later slot that could no longer be reached. */
   private void vacate(int slot) {
-    int mask = index.length - 1;
     int free = slot;
-    for (int next = (free + 1) & mask; index[next] != 0; next = (next + 1) & mask) {
-      if (((next - hashIn(index[next])) & mask) >= ((next - free) & mask)) {
+    for (int next = after(free, index); index[next] != 0; next = after(next, index)) {
+      if (steps(homeOf(hashIn(index[next]), index), next) >= steps(free, next)) {
         index[free] = index[next];
         free = next;
       }
@@ -201,9 +198,9 @@ public final class CompactMap<K extends Salted, V> extends AbstractMap<K, V> {
     index[free] = 0;
   }
 
-  /** Closes the holes, and leaves room for half as many again at least. */
+  /** Closes the holes, and leaves room for half as many again. */
   private void rebuild() {
-    int room = Math.max(LEAST_ENTRIES, HashCommon.nextPowerOfTwo(size + size / 2 + 1));
+    int room = Math.max(LEAST_ENTRIES, size + size / 2);
     var packed = new @Nullable Object[2 * room];
     int[] moved = new int[end - first];
     int count = 0;
@@ -214,12 +211,12 @@ public final class CompactMap<K extends Salted, V> extends AbstractMap<K, V> {
         moved[place - first] = ++count;
       }
     }
-    long[] slots = new long[2 * room];
+    long[] slots = new long[slotsFor(room)];
     for (long taken : index) {
       if (taken != 0) {
-        int slot = hashIn(taken) & (slots.length - 1);
+        int slot = homeOf(hashIn(taken), slots);
         while (slots[slot] != 0) {
-          slot = (slot + 1) & (slots.length - 1);
+          slot = after(slot, slots);
         }
         slots[slot] = (long) hashIn(taken) << Integer.SIZE | moved[placeIn(taken) - first];
       }
@@ -228,6 +225,23 @@ public final class CompactMap<K extends Salted, V> extends AbstractMap<K, V> {
     entries = packed;
     first = 0;
     end = count;
+  }
+
+  private static int slotsFor(int room) {
+    return room + room / 2;
+  }
+
+  /** It takes any number of slots. With powers of two, a key would cost up to 72 bytes for 30. */
+  private static int homeOf(int hash, long[] slots) {
+    return (int) (Integer.toUnsignedLong(hash) * slots.length >>> Integer.SIZE);
+  }
+
+  private static int after(int slot, long[] slots) {
+    return slot + 1 == slots.length ? 0 : slot + 1;
+  }
+
+  private int steps(int from, int to) {
+    return to >= from ? to - from : to - from + index.length;
   }
 
   private int hashOf(Salted key) {

@@ -1,5 +1,7 @@
 package repmesh.node.history;
 
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -61,20 +63,22 @@ record HistoryFile(Path path, long startMillis) {
   }
 
   /** Adds all that happened before {@code untilMillis}, and returns how many bytes that took. */
-  long append(List<HistoryRecord> records, long untilMillis) throws IOException {
+  long append(Iterable<HistoryRecord> records, long untilMillis) throws IOException {
     long bytes = 0;
-    int from = 0;
+    Iterator<HistoryRecord> rest = records.iterator();
     do {
-      int to = Math.min(records.size(), from + MAX_FRAME_RECORDS);
+      var some = new ArrayList<HistoryRecord>();
+      while (some.size() < MAX_FRAME_RECORDS && rest.hasNext()) {
+        some.add(rest.next());
+      }
       var out = new ByteWriter();
       out.number(untilMillis);
-      out.flag(to == records.size());
-      records.subList(from, to).forEach(record -> record.write(untilMillis, out));
+      out.flag(!rest.hasNext());
+      some.forEach(record -> record.write(untilMillis, out));
       byte[] frame = framed(out.toBytes());
       Files.write(path, frame, StandardOpenOption.APPEND);
       bytes += frame.length;
-      from = to;
-    } while (from < records.size());
+    } while (rest.hasNext());
     return bytes;
   }
 

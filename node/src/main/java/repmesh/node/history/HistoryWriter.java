@@ -1,5 +1,9 @@
 package repmesh.node.history;
 
+import static repmesh.core.host.Timing.NEVER;
+
+import repmesh.core.decision.state.Block;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -18,7 +21,7 @@ import repmesh.core.explain.PastState;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Rules;
 import repmesh.core.status.Condition;
-import repmesh.core.table.SaltedMap;
+import repmesh.core.table.CompactMap;
 import repmesh.node.crypto.NodeSalt;
 import repmesh.node.history.HistoryRecord.Became;
 import repmesh.node.history.HistoryRecord.Decided;
@@ -41,12 +44,29 @@ final class HistoryWriter {
   private final Path folder;
   private final Rules rules;
   private final long maxBytes;
-  private final Map<Prefix, Decided> decided = new SaltedMap<>(NodeSalt.SALT);
+  /** A {@link Decided} that is in force, in half the memory. With no block, its times are NEVER. */
+  private record Held(Prefix prefix, State state, long sinceMillis, long untilMillis) {
+    static Held of(Decided decided) {
+      Block block = decided.block();
+      return new Held(
+          decided.prefix(),
+          decided.state(),
+          block == null ? NEVER : block.sinceMillis(),
+          block == null ? NEVER : block.untilMillis());
+    }
+
+    Decided at(long millis) {
+      Block block = untilMillis == NEVER ? null : new Block(prefix, sinceMillis, untilMillis);
+      return new Decided(millis, prefix, state, block);
+    }
+  }
+
+  private final Map<Prefix, Held> decided = new CompactMap<>(NodeSalt.SALT);
   private final Set<PastState.Rule> listed = new TreeSet<>(PastState.Rule.ORDER);
 
   /** Also holds records that are replaced since, until they are most of it. */
-  private final PriorityQueue<Decided> byEnd =
-      new PriorityQueue<>(Comparator.comparingLong(HistoryWriter::endMillis));
+  private final PriorityQueue<Held> byEnd =
+      new PriorityQueue<>(Comparator.comparingLong(Held::untilMillis));
 
   private final Map<Integer, Watched> watched = new TreeMap<>();
   private final List<HistoryRecord> unwritten = new ArrayList<>();
@@ -63,13 +83,14 @@ final class HistoryWriter {
   }
 
   void add(Decided next) {
+    Held held = Held.of(next);
     if (next.state() == State.NONE) {
       decided.remove(next.prefix());
     } else {
-      decided.put(next.prefix(), next);
+      decided.put(next.prefix(), held);
     }
     if (next.state() == State.BLOCK && next.block() != null) {
-      byEnd.add(next);
+      byEnd.add(held);
     }
     if (byEnd.size() > decided.size() * 3 / 2 + 1_000) {
       byEnd.removeIf(old -> !isCurrent(old));
@@ -113,8 +134,8 @@ final class HistoryWriter {
    */
   List<Prefix> outlived(long nowMillis, int most) {
     var prefixes = new ArrayList<Prefix>();
-    while (!byEnd.isEmpty() && endMillis(byEnd.element()) <= nowMillis && prefixes.size() < most) {
-      Decided next = byEnd.remove();
+    while (!byEnd.isEmpty() && byEnd.element().untilMillis <= nowMillis && prefixes.size() < most) {
+      Held next = byEnd.remove();
       if (isCurrent(next)) {
         prefixes.add(next.prefix());
       }
@@ -159,16 +180,19 @@ final class HistoryWriter {
 
   private HistoryFile begin(long nowMillis) throws IOException {
     prune();
-    var all = new ArrayList<HistoryRecord>();
-    listed.forEach(rule -> all.add(new Listed(nowMillis, rule, true)));
-    decided
-        .values()
-        .forEach(it -> all.add(new Decided(nowMillis, it.prefix(), it.state(), it.block())));
-    watched.values().forEach(it -> all.add(new Watched(nowMillis, it.v6(), it.length(), true)));
-    all.add(new Became(nowMillis, condition));
+    // Made as they are written, since a list of them would double the memory.
+    Stream<HistoryRecord> all =
+        Stream.concat(
+            Stream.concat(
+                listed.stream().map(rule -> new Listed(nowMillis, rule, true)),
+                decided.values().stream().map(it -> it.at(nowMillis))),
+            Stream.concat(
+                watched.values().stream()
+                    .map(it -> new Watched(nowMillis, it.v6(), it.length(), true)),
+                Stream.of(new Became(nowMillis, condition))));
     HistoryFile next = HistoryFile.create(folder, nowMillis, rules);
     try {
-      roomBytes = Math.max(LEAST_FILE_BYTES, (GROWTH - 1) * next.append(all, nowMillis));
+      roomBytes = Math.max(LEAST_FILE_BYTES, (GROWTH - 1) * next.append(all::iterator, nowMillis));
     } catch (IOException e) {
       Files.deleteIfExists(next.path());
       throw e;
@@ -189,11 +213,7 @@ final class HistoryWriter {
     }
   }
 
-  private boolean isCurrent(Decided record) {
+  private boolean isCurrent(Held record) {
     return record.equals(decided.get(record.prefix()));
-  }
-
-  private static long endMillis(Decided record) {
-    return Objects.requireNonNull(record.block()).untilMillis();
   }
 }
