@@ -83,6 +83,7 @@ Folders:
 - [Freshness rests on a ceiling](ceiling.md)
 - [Frozen watermarks](frozen-watermarks.md): *partly replaced by [slow-refill](slow-refill.md)*
 - [Late and partial certificates](late-certificates.md)
+- [One budget for the heap](heap-budget.md)
 - [Only a certificate makes `block`](only-certificates-block.md)
 - [Quicker and cheaper certificates](quicker-certificates.md)
 - [Votes too full for a watermark](crowded-votes.md)

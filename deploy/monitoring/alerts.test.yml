@@ -378,6 +378,25 @@ tests:
               summary: "More seats share a mistake than can be liars. Look for spoofed traffic or a faulty rule."
       - {alertname: RepmeshSharedMistake, eval_time: 22m}
 
+  - name: the memory for blocks is told before posts are refused, and one node cannot raise that
+    interval: 1m
+    input_series:
+      - {series: 'repmesh_block_memory_ratio{job="repmesh", instance="a"}', values: 0.9x30}
+      - {series: 'repmesh_block_memory_ratio{job="repmesh", instance="b"}', values: 0.5x9 0.7x10 0.1x10}
+      - {series: 'repmesh_block_memory_ratio{job="repmesh", instance="c"}', values: 0.5x9 0.7x10 0.1x10}
+      - {series: 'repmesh_state{job="repmesh", instance="a", state="fresh"}', values: 1x30}
+      - {series: 'repmesh_state{job="repmesh", instance="b", state="fresh"}', values: 1x30}
+      - {series: 'repmesh_state{job="repmesh", instance="c", state="fresh"}', values: 1x30}
+    alert_rule_test:
+      - {alertname: RepmeshBlockMemoryFilling, eval_time: 9m}
+      - alertname: RepmeshBlockMemoryFilling
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: repmesh}
+            exp_annotations:
+              summary: "Blocks are filling their memory, and new accusations will get 429. Raise evidence_mib."
+      - {alertname: RepmeshBlockMemoryFilling, eval_time: 22m}
+
   - name: a new fork is told for an hour, and an old one is not
     interval: 1m
     input_series:

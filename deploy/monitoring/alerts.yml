@@ -195,6 +195,15 @@ groups:
         annotations:
           summary: "More seats share a mistake than can be liars. Look for spoofed traffic or a faulty rule."
 
+      - alert: RepmeshBlockMemoryFilling
+        expr: |
+          quantile by (job) (0.5,
+            repmesh_block_memory_ratio and ignoring (state) repmesh:counted_view
+          ) >= 0.65
+        labels: {severity: warning}
+        annotations:
+          summary: "Blocks are filling their memory, and new accusations will get 429. Raise evidence_mib."
+
       # Over 200 in 5 minutes, and 5 times what the 6 hours before brought in as long. A rate over
       # 6 hours would count those without samples as idle.
       - alert: RepmeshBlockSurge

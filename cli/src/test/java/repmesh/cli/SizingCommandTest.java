@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static repmesh.cli.Run.inThisProcess;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import repmesh.core.log.HeapBudget;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -36,6 +39,20 @@ class SizingCommandTest {
       assertThat(larger.required("extrapolated").asBoolean()).isEqualTo(seats > 3_000);
       smaller = larger;
     }
+  }
+
+  /** The MiB are those for evidence in docs/sizing.md, and the cores its advice. */
+  @ParameterizedTest
+  @CsvSource({"40, 512, 1", "100, 1210, 1", "300, 2952, 2", "1000, 4117, 2", "3000, 11632, 4"})
+  void aNodeStartsOnTheMachineThatIsPrintedThoughItsKernelTakesSome(
+      int seats, long evidenceMib, int cores) {
+    String text = inThisProcess("sizing", "--seats", seats).succeeds().out();
+    Matcher gib = Pattern.compile("([\\d.]+) GiB with room").matcher(text);
+
+    assertThat(gib.find()).isTrue();
+    long heapBytes = (long) (Double.parseDouble(gib.group(1)) * (1L << 30) * 0.95 * 0.75);
+    assertThat(HeapBudget.evidenceRoomIn(heapBytes)).isGreaterThan(evidenceMib << 20);
+    assertThat(text).contains("; %d with room for an outage".formatted(cores));
   }
 
   @Test

@@ -12,6 +12,7 @@ import repmesh.core.certification.Certification;
 import repmesh.core.certification.Claim;
 import repmesh.core.credibility.Credibility;
 import repmesh.core.credibility.LateOutcome;
+import repmesh.core.decision.BlockRoom;
 import repmesh.core.decision.Decisions;
 import repmesh.core.decision.state.State;
 import repmesh.core.evidence.Stance;
@@ -363,7 +364,9 @@ public final class MeshCore {
     }
     boolean isLogged = idempotencyKey != null && replication.hasLogged(idempotencyKey);
     var atOnce = new ArrayList<Outcome>(1);
-    boolean hasRoom = isAdmitted && credibility().hasRoomFor(peers.self(), entries);
+    double cost = pool.room().costOf(entries, clock.nowMillis());
+    boolean hasRoom =
+        isAdmitted && pool.room().admits(cost) && credibility().hasRoomFor(peers.self(), entries);
     Consumer<Outcome> noted = atOnce::add;
     replication.post(List.copyOf(entries), idempotencyKey, hasRoom, noted.andThen(done));
     // What is refused counts for nothing, and a retry that is in the log has been counted.
@@ -371,7 +374,21 @@ public final class MeshCore {
       pool.posted(entries, idempotencyKey);
       pool.reached(entries, Milestone.POSTED);
     }
-    return !isLogged && atOnce.isEmpty();
+    boolean waits = !isLogged && atOnce.isEmpty();
+    pool.room().charge(waits ? cost : 0);
+    return waits;
+  }
+
+  /** How much of the mesh's memory for blocks is taken. See {@link BlockRoom}. */
+  public double blockMemoryShare() {
+    return pool.room().share();
+  }
+
+  /**
+   * This node's enforcers take so much of the heap for each block, and more until it has caught up.
+   */
+  public void countCopies(long bytesPerBlock, long moreAtStart) {
+    pool.countCopies(bytesPerBlock, moreAtStart);
   }
 
   /** How soon this node may sign its next page. */

@@ -5,12 +5,14 @@ import static repmesh.core.host.Timing.NEVER;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.certification.Certification;
+import repmesh.core.decision.BlockRoom;
 import repmesh.core.decision.Decisions;
 import repmesh.core.decision.FirstTries;
 import repmesh.core.decision.FormerLife;
 import repmesh.core.decision.RecalledVerdicts;
 import repmesh.core.decision.ReviewQueue;
 import repmesh.core.decision.state.State;
+import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Every;
@@ -18,6 +20,7 @@ import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
+import repmesh.core.log.HeapBudget;
 import repmesh.core.log.Page;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.entry.Entry;
@@ -47,6 +50,7 @@ final class Pool implements Certification.Listener {
   private final Every scoringWhileBehind = new Every(4 * Timing.TICK_MILLIS);
   private final Decisions decisions;
   private final FirstTries firstTries;
+  private final BlockRoom room;
   private final RecalledVerdicts recalled;
 
   /** Reviewed afterwards, so that a history that is taken whole shows only its outcome. */
@@ -57,6 +61,8 @@ final class Pool implements Certification.Listener {
 
   private long firstFreshUptimeMillis = Long.MAX_VALUE;
   private Doubt doubt = Doubt.NONE;
+  private long copyBytes;
+  private long inheritedBytes;
   private boolean hasCaughtUp;
   private boolean hasKnownTheTime;
   private boolean hasOwnVerdicts;
@@ -85,6 +91,7 @@ final class Pool implements Certification.Listener {
             machine, rules, peers, signatures, membership, clock, gossip, freshness, this);
     Disk keyDisk = machine.keyFolder().history();
     decisions = new Decisions(self, rules, certification, clock, keyDisk, salt, this::announce);
+    room = new BlockRoom(rules, certification::certified);
     var pages = new PageStore(machine.disk().vault());
     var formerLife = new FormerLife(machine.disk(), rules.lifeMillis());
     recalled =
@@ -97,6 +104,15 @@ final class Pool implements Certification.Listener {
 
   Decisions decisions() {
     return decisions;
+  }
+
+  BlockRoom room() {
+    return room;
+  }
+
+  void countCopies(long bytesPerBlock, long moreAtStart) {
+    copyBytes = bytesPerBlock;
+    inheritedBytes = moreAtStart;
   }
 
   Condition condition() {
@@ -166,6 +182,7 @@ final class Pool implements Certification.Listener {
   }
 
   void tick() {
+    shareOutHeap();
     expireFreshness();
     if (freshness.hasSyncedInVain()) {
       decide(false);
@@ -213,6 +230,19 @@ final class Pool implements Certification.Listener {
             && (!gossip.isBehind() || scoringWhileBehind.isDue(clock.nowMillis()))
             && certification.credibility().step(clock.nowMillis(), freshness.isWhole());
     return hasMore || isScoring;
+  }
+
+  private void shareOutHeap() {
+    EvidenceStore evidence = certification.evidence();
+    long ownBytes = decisions.accusationCount() * HeapBudget.ACCUSATION_BYTES;
+    room.review(
+        certification.heldBytes(HeapBudget.USUAL_COPY_BYTES) + ownBytes,
+        evidence.blockRoomBytes(),
+        clock.uptimeMillis());
+    evidence.giveWayTo(
+        certification.heldBytes(copyBytes + (hasCaughtUp ? 0 : inheritedBytes))
+            + ownBytes
+            + certification.credibility().takenBytes());
   }
 
   /** One that holds the mesh's findings may still be syncing, for its own sensor's verdicts. */

@@ -62,6 +62,8 @@ final class CoreStart {
             own.invitation(),
             parts.announcer());
     Optional.ofNullable(parts.config().enforcing().early()).ifPresent(core.decisions()::blockEarly);
+    var enforcing = parts.config().enforcing();
+    core.countCopies(enforcing.bytesPerBlock(), enforcing.bytesPerInheritedBlock());
     core.decisions().holdRepeatsFor(parts.config().enforcing().repeatHoldMillis());
     core.decisions().announceBeneathLocal(parts.announcer().enforcement()::changedBeneathLocal);
     core.pace().set(parts.config().pageGapMillis());

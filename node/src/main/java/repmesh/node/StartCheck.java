@@ -12,6 +12,7 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Verifier;
 import repmesh.node.config.Config;
 import repmesh.node.config.ConfigException;
+import repmesh.node.config.RosterRules;
 import repmesh.node.config.SideFile;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.enforce.LiveAllowlist;
@@ -37,6 +38,7 @@ public final class StartCheck {
     Map<String, byte[]> values = DataFolder.readValues(config.dataDir());
     Directory directory = CoreStart.directoryAtStart(config, own, values::get, verifier);
     var _ = config.under(directory.roster());
+    RosterRules.checkHeap(directory.roster(), Runtime.getRuntime().maxMemory());
     try {
       Reporter self = directory.placeOf(own.key().key());
       Whereabouts.of(config.peerListen()).checkKey(self, directory.roster().listed());

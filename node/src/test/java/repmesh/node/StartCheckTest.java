@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import repmesh.core.log.EvidenceBudget;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
@@ -47,6 +49,13 @@ final class StartCheckTest {
     try (var _ = Node.start(config())) {
       StartCheck.run(config());
     }
+  }
+
+  @Test
+  void aHeapThatIsTooSmallForTheRoster() {
+    useRoster(founding.set(Map.of(EvidenceBudget.SETTING, List.of("1000000"))));
+
+    assertBothRefuse("MiB for evidence");
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import repmesh.core.host.Timing;
 import repmesh.core.log.EvidenceBudget;
+import repmesh.core.log.HeapBudget;
 import repmesh.core.log.PageIndex;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Charter;
@@ -24,8 +25,8 @@ final class Sizing {
   private static final double INDEX_BYTES = 1.9;
   private static final double REQUEST_KEY_BYTES = 10;
 
-  /** The heap is three quarters of the machine, and the evidence may take as much of the heap. */
-  private static final double MEMORY_PER_EVIDENCE = 16 / 9.0;
+  /** The heap is three quarters of what the kernel leaves, which is 93% of a small machine. */
+  private static final double HEAP_PER_MEMORY = 0.75 * 0.93;
 
   /** One node's cost when each seat posts {@link EvidenceBudget#USUAL_PER_SECOND}. */
   private record Measured(int seats, double cores, double mib, double mbitIn, double mbWritten) {}
@@ -76,7 +77,8 @@ final class Sizing {
   /** With the room for a flood that a roster has by default. */
   double machineMib() {
     return Math.max(
-        usualMib(), new EvidenceBudget(roster).bytes() * MEMORY_PER_EVIDENCE / (1 << 20));
+        usualMib(),
+        HeapBudget.leastHeapBytes(new EvidenceBudget(roster)) / HEAP_PER_MEMORY / (1 << 20));
   }
 
   double mbitIn() {

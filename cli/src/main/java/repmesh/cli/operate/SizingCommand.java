@@ -24,6 +24,10 @@ public final class SizingCommand implements Runnable {
   private static final int MOST_SEATS = 10_000;
   private static final int YEAR_DAYS = 365;
 
+  // How many times the calm figure real nodes took in their worst minute: docs/sizing.md.
+  private static final int CORES_IN_AN_OUTAGE = 4;
+  private static final int TRAFFIC_IN_AN_OUTAGE = 6;
+
   /** {@code diskGb} is null if logs are kept for good. */
   record Estimate(
       int seats,
@@ -87,7 +91,7 @@ public final class SizingCommand implements Runnable {
             rate,
             rounded(sizing.cores()),
             Math.round(sizing.usualMib()),
-            Math.round(sizing.machineMib()),
+            (long) Math.ceil(sizing.machineMib()),
             sizing.logsKept(),
             retain == null
                 ? null
@@ -99,7 +103,7 @@ public final class SizingCommand implements Runnable {
             sizing.isExtrapolated());
     result.print(text(estimate), estimate);
     result.note(
-        "These are a calm node's costs, mostly among simulated peers. Give a node two to three times the cores and the bandwidth.");
+        "The first figures are a calm node's costs, mostly among simulated peers. Give a node the second.");
     if (estimate.extrapolated) {
       result.warn("nothing so large or so fast has been measured");
     }
@@ -107,14 +111,20 @@ public final class SizingCommand implements Runnable {
 
   private String text(Estimate it) {
     return new Table()
-        .row("cores", String.format(Locale.ROOT, "%.2f", it.cores))
+        .row(
+            "cores",
+            String.format(
+                Locale.ROOT,
+                "%.2f in use; %.0f with room for an outage",
+                it.cores,
+                Math.ceil(CORES_IN_AN_OUTAGE * it.cores)))
         .row(
             "memory",
             String.format(
                 Locale.ROOT,
                 "%.1f GiB in use; %.1f GiB with room for a flood",
                 it.usualMib / 1_024.0,
-                it.machineMib / 1_024.0))
+                Math.ceilDiv(10 * it.machineMib, 1_024) / 10.0))
         .row(
             "disk",
             it.diskGb == null
@@ -128,7 +138,13 @@ public final class SizingCommand implements Runnable {
             "writes",
             String.format(
                 Locale.ROOT, "%.1f MB/s, or %,.0f TB a year", it.diskWriteMbS, it.writtenTbPerYear))
-        .row("traffic", String.format(Locale.ROOT, "%.1f Mbit/s in", it.mbitIn))
+        .row(
+            "traffic",
+            String.format(
+                Locale.ROOT,
+                "%.1f Mbit/s in; %.0f each way with room for an outage",
+                it.mbitIn,
+                Math.ceil(TRAFFIC_IN_AN_OUTAGE * it.mbitIn)))
         .toString();
   }
 

@@ -22,6 +22,7 @@ import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
+import repmesh.core.log.HeapBudget;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
 import repmesh.core.log.entry.Entry;
@@ -178,6 +179,7 @@ public final class Certification {
     clock.atLeast(history.newestTurnMillis());
     weigh();
     lifts.load();
+    evidence.giveWayTo(heldBytes(0));
     evidence.load(
         machine.disk(),
         secret,
@@ -224,6 +226,15 @@ public final class Certification {
 
   public Set<Prefix> certifiedPrefixes() {
     return certified.prefixes();
+  }
+
+  /** What the quorums and their claims take of the heap, if enforcers add so much to each block. */
+  public long heldBytes(long copyBytes) {
+    long blocks = (long) certified.prefixes().size() + attacks.dueCount();
+    return blocks * (HeapBudget.BLOCK_BYTES + copyBytes)
+        + ((long) attacks.dueCount() + attacks.queuedCount()) * HeapBudget.FOUND_BYTES
+        + (long) lifts.count() * HeapBudget.LIFT_BYTES
+        + history.heldBytes();
   }
 
   /**

@@ -23,8 +23,11 @@ final class CertifiedFindings {
   private final long carriedMillis;
   private final CertifiedHistory history;
 
-  /** In the order of their last change, which is nearly that in which they end. */
-  private final CompactMap<Prefix, QuorumTimes> quorums;
+  /**
+   * In the order of their last change, which is nearly that in which they end. See {@link
+   * PackedTimes}.
+   */
+  private final CompactMap<Prefix, byte[]> quorums;
 
   /**
    * Once the history has been emptied, its debts still weigh until the next has some progress.
@@ -54,7 +57,8 @@ final class CertifiedFindings {
   }
 
   QuorumTimes of(Prefix prefix) {
-    return quorums.getOrDefault(prefix, QuorumTimes.NONE);
+    byte[] packed = quorums.get(prefix);
+    return packed == null ? QuorumTimes.NONE : PackedTimes.unpack(packed);
   }
 
   Set<Prefix> prefixes() {
@@ -140,7 +144,8 @@ final class CertifiedFindings {
       return;
     }
     switch (finding) {
-      case Finding.Quorum quorum -> quorums.putLast(quorum.prefix(), raised(quorum, turnMillis));
+      case Finding.Quorum quorum ->
+          quorums.putLast(quorum.prefix(), PackedTimes.pack(raised(quorum, turnMillis)));
       case Finding.Debt(int account, int level) -> {
         debts.add(turnMillis, account, level);
         if (restated != null) {
@@ -160,7 +165,7 @@ final class CertifiedFindings {
       case Finding.Confirmed confirmed -> outcomes.certified(confirmed, turnMillis);
       case Finding.Rights counts -> rights.certified(counts, turnMillis);
       case Finding.WaitingLift(Prefix prefix, long millis) ->
-          quorums.putLast(prefix, of(prefix).withWaitingLift(millis));
+          quorums.putLast(prefix, PackedTimes.pack(of(prefix).withWaitingLift(millis)));
       case Finding.Unknown() -> {}
     }
   }
@@ -175,7 +180,7 @@ final class CertifiedFindings {
     if (after.equals(before)) {
       return false;
     }
-    quorums.put(quorum.prefix(), after);
+    quorums.put(quorum.prefix(), PackedTimes.pack(after));
     return true;
   }
 

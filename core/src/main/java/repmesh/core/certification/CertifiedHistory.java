@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.credibility.CertifiedDebts;
+import repmesh.core.log.HeapBudget;
 import repmesh.core.roster.Rules;
 
 /**
@@ -23,6 +24,9 @@ final class CertifiedHistory {
   interface Listener {
     void certified(Finding finding, long turnMillis);
   }
+
+  /** Decoded, with its hash and its mask. */
+  private static final long PARENT_BYTES = 160;
 
   /** {@code covered} is what of the certified findings a certified child names. */
   private record Held(Claim claim, BitSet certified, BitSet covered) {}
@@ -38,6 +42,7 @@ final class CertifiedHistory {
   private final Listener listener;
   private long floorMillis = NEVER;
   private long version;
+  private long heldBytes;
 
   CertifiedHistory(Rules rules, Listener listener) {
     this.leastKeptMillis = Math.max(rules.spanMillis(), rules.memoryMillis());
@@ -47,6 +52,11 @@ final class CertifiedHistory {
   /** Grows with each change. */
   long version() {
     return version;
+  }
+
+  /** What the claims take of the heap. */
+  long heldBytes() {
+    return heldBytes;
   }
 
   boolean holds(ClaimRef ref) {
@@ -183,7 +193,9 @@ final class CertifiedHistory {
     version++;
     floorMillis = Math.max(floorMillis, millis);
     while (!held.isEmpty() && held.firstKey().turnMillis() < floorMillis) {
-      tips.remove(held.pollFirstEntry().getKey());
+      Claim dropped = held.pollFirstEntry().getValue().claim;
+      tips.remove(dropped.id());
+      heldBytes -= bytesOf(dropped);
     }
     minutes.headSet(floorMillis / CertifiedDebts.MINUTE_MILLIS).clear();
     turnsBySpan.values().removeIf(turnMillis -> turnMillis < floorMillis);
@@ -193,6 +205,7 @@ final class CertifiedHistory {
   void add(Claim claim, BitSet mask) {
     if (held.putIfAbsent(claim.id(), new Held(claim, new BitSet(), new BitSet())) == null) {
       claim.parents().forEach(this::cover);
+      heldBytes += bytesOf(claim);
     }
     Held entry = get(claim.id());
     var added = (BitSet) mask.clone();
@@ -219,11 +232,16 @@ final class CertifiedHistory {
     List<Claim> claims = held.values().stream().map(Held::claim).toList();
     version++;
     held.clear();
+    heldBytes = 0;
     tips.clear();
     minutes.clear();
     turnsBySpan.clear();
     floorMillis = NEVER;
     return claims;
+  }
+
+  private static long bytesOf(Claim claim) {
+    return HeapBudget.CLAIM_BYTES + claim.bytes().length + PARENT_BYTES * claim.parents().size();
   }
 
   private void cover(ClaimRef parent) {

@@ -47,7 +47,7 @@ public record Claim(
 
   /** Whether so many true findings are worth keeping it all for an hour. */
   boolean isWorthKeepingFor(int findings) {
-    return findings > 0 && bytes.length <= FREE_BYTES + findings * BYTES_PER_FINDING;
+    return bytes.length <= FREE_BYTES + findings * BYTES_PER_FINDING;
   }
 
   public long turnMillis() {

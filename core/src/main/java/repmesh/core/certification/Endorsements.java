@@ -27,8 +27,11 @@ final class Endorsements {
     final BitSet undecided = new BitSet();
     int cursor;
 
-    /** Those of the endorsed that had no certificate. They pay for keeping the claim. */
+    /** Those of the endorsed that had no certificate. */
     int news;
+
+    /** Those of the news that do not pay for keeping the claim. */
+    int padding;
 
     /** Those of the news that may still have none. */
     final BitSet unsettled = new BitSet();
@@ -90,7 +93,8 @@ final class Endorsements {
   /** Newest first. */
   List<ClaimRef> outstanding() {
     return open.descendingMap().values().stream()
-        .filter(each -> !each.unsettled.isEmpty() && each.claim.isWorthKeepingFor(each.news))
+        .filter(each ->
+            !each.unsettled.isEmpty() && each.claim.isWorthKeepingFor(each.news - each.padding))
         .map(each -> new ClaimRef(each.claim.id(), each.said))
         .toList();
   }
@@ -163,6 +167,7 @@ final class Endorsements {
       } else if (evensOut || own.bearsOut(finding, turnMillis)) {
         each.endorse(index);
         each.news++;
+        each.padding += own.isPadding(finding) ? 1 : 0;
         reached.accept(finding, Milestone.ENDORSED);
         each.unsettled.set(index);
       } else if (finding instanceof Finding.Quorum) {

@@ -54,6 +54,9 @@ public final class FoundAttacks {
   /** So many of the newest go ahead of a backlog that would fill the claim. */
   private static final int NEWEST_PER_CLAIM = Claim.MAX_FINDINGS / 8;
 
+  /** An honest renewal falls short only by the verdicts that came while its claim travelled. */
+  private static final int GAIN_PER_SHORTFALL = 16;
+
   private final BlockSpan span;
   private final Tallies tallies;
   private final BlockOrigins origins;
@@ -381,6 +384,25 @@ public final class FoundAttacks {
     }
     return !tallies.isOfALaterRoster(prefix, Stance.ATTACK, quorumMillis, Timing.SPREAD_MILLIS)
         && tallies.bearsOutAttack(prefix, quorumMillis, clock.nowMillis());
+  }
+
+  /**
+   * Whether it renews a block by far less than this node's evidence would. A liar could do that to
+   * every block in every turn, a millisecond at a time.
+   */
+  boolean renewsTooLittle(Finding.Quorum quorum) {
+    Found queued = quorum.stance() == Stance.ATTACK ? renewals.get(quorum.prefix()) : null;
+    return queued != null
+        && queued.quorumMillis - quorum.millis()
+            > (quorum.millis() - certified.of(quorum.prefix()).attackMillis()) / GAIN_PER_SHORTFALL;
+  }
+
+  int dueCount() {
+    return due.size();
+  }
+
+  int queuedCount() {
+    return renewals.size();
   }
 
   /** What has been due for longest. */

@@ -109,6 +109,10 @@ public final class FoundLifts {
         && (lift.newerAccusers < tallies.weights().findBar() || lift.reviewedMillis < usualMillis);
   }
 
+  int count() {
+    return lifts.size();
+  }
+
   /** The evidence has raised its alert. */
   void alerted(Prefix prefix, long quorumMillis) {
     Lift lift = lifts.get(prefix);

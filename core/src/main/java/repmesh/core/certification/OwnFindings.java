@@ -141,6 +141,11 @@ final class OwnFindings {
             && attacks.isTooLateToEndorse(millis));
   }
 
+  /** Whether it is true and new, and still not worth its bytes. */
+  boolean isPadding(Finding finding) {
+    return finding instanceof Finding.Quorum quorum && attacks.renewsTooLittle(quorum);
+  }
+
   boolean bearsOut(Finding finding, long turnMillis) {
     return switch (finding) {
       case Finding.Quorum quorum when recalled.has(quorum) -> true;

@@ -5,8 +5,8 @@ import static repmesh.core.host.Timing.NEVER;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import repmesh.core.host.Disk;
@@ -38,13 +38,18 @@ final class SavedHistory {
 
   /** Also gives each copy the claims that only the other has. */
   void replay(Consumer<Claim> visitor) {
-    Map<ClaimId, Claim> ofData = claimsOf(inData);
-    for (Claim claim : claimsOf(besideKey).values()) {
-      visitor.accept(claim);
-      if (ofData.remove(claim.id()) == null) {
-        inData.append(claim);
+    var ofData = new TreeMap<ClaimId, Claim>();
+    inData.replay(claim -> ofData.put(claim.id(), claim));
+    // The second copy is not gathered, or a start would take twice the memory that a run does.
+    var visited = new TreeSet<ClaimId>();
+    besideKey.replay(claim -> {
+      if (visited.add(claim.id())) {
+        visitor.accept(claim);
+        if (ofData.remove(claim.id()) == null) {
+          inData.append(claim);
+        }
       }
-    }
+    });
     ofData.values().forEach(visitor.andThen(besideKey::append));
   }
 
@@ -147,11 +152,5 @@ final class SavedHistory {
   private void inBoth(Consumer<ClaimLog> change) {
     change.accept(inData);
     change.accept(besideKey);
-  }
-
-  private static Map<ClaimId, Claim> claimsOf(ClaimLog log) {
-    var claims = new TreeMap<ClaimId, Claim>();
-    log.replay(claim -> claims.put(claim.id(), claim));
-    return claims;
   }
 }

@@ -11,6 +11,7 @@ final class ConfirmationRoom {
   private long shareBytes;
   private long commonBytes;
   private long commonTakenBytes;
+  private long takenBytes;
 
   void resize(long bytes, int seats) {
     if (commonBytes != bytes / 2 || shareBytes != bytes / 2 / seats) {
@@ -18,6 +19,10 @@ final class ConfirmationRoom {
       shareBytes = bytes / 2 / seats;
       commonTakenBytes = takenBySeat.values().longStream().map(this::beyondShare).sum();
     }
+  }
+
+  long takenBytes() {
+    return takenBytes;
   }
 
   boolean fits(int seat, long bytes) {
@@ -39,6 +44,7 @@ final class ConfirmationRoom {
   void charge(int seat, long bytes) {
     commonTakenBytes += fromCommon(seat, bytes);
     takenBySeat.addTo(seat, bytes);
+    takenBytes += bytes;
   }
 
   /** The one that has taken least. So a seat pays only for a prefix that it has confirmed. */
@@ -54,6 +60,7 @@ final class ConfirmationRoom {
   void clear() {
     takenBySeat.clear();
     commonTakenBytes = 0;
+    takenBytes = 0;
   }
 
   private long fromCommon(int seat, long bytes) {

@@ -51,6 +51,10 @@ final class ConfirmationTable {
     roomForScores.resize(bytes / 2, seats);
   }
 
+  long takenBytes() {
+    return room.takenBytes() + roomForScores.takenBytes();
+  }
+
   ConfirmationRoom roomForScores() {
     return roomForScores;
   }

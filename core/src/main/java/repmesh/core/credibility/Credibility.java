@@ -128,6 +128,12 @@ public final class Credibility {
     return table.mayAcknowledge(roster.rows().get(reporter).seat(), confirmations);
   }
 
+  /** What confirmations, their scores and the verdicts that wait for them take of the heap. */
+  public long takenBytes() {
+    evidence.worker().finish();
+    return table.takenBytes() + oldVerdicts.takenBytes();
+  }
+
   private void fitTo(Roster roster) {
     if (budget == null || !budget.isOf(roster)) {
       budget = new EvidenceBudget(roster);
@@ -135,9 +141,9 @@ public final class Credibility {
     }
   }
 
-  /** The prefix has just been blocked or lifted, so its verdicts must answer for that. */
-  public void tipped(Prefix prefix) {
-    oldVerdicts.tipped(prefix);
+  /** The prefix was blocked or lifted by that time, so its verdicts must answer for that. */
+  public void tipped(Prefix prefix, long byMillis) {
+    oldVerdicts.tipped(prefix, byMillis);
   }
 
   /**

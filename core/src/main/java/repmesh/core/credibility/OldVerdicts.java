@@ -45,6 +45,10 @@ final class OldVerdicts {
   private static final int WORK_PER_MILLI = 600;
   private static final int WORK_PER_PREFIX = 30;
 
+  // What each takes of the heap, besides its verdicts.
+  private static final long TIP_BYTES = 56;
+  private static final long KEPT_BYTES = 152;
+
   record Verdict(int reporter, Stance stance, long stampMillis) {
     private static final int STAMP_BITS = 44;
 
@@ -84,12 +88,14 @@ final class OldVerdicts {
 
   private record Kept(long[] verdicts, long atMillis, Batch batch) {}
 
+  /** The prefix had tipped by one time, and has waited to be read since the other. */
+  private record Tip(long byMillis, long waitingMillis) {}
+
   private static final Comparator<Kept> BY_TIME = Comparator.comparingLong(Kept::atMillis);
 
   private final EvidenceStore evidence;
 
-  /** Since when each has waited. */
-  private final CompactMap<Prefix, Long> unread;
+  private final CompactMap<Prefix, Tip> unread;
 
   private final SaltedMap<Prefix, Kept> byPrefix;
   private final WorkBudget budget = new WorkBudget(WORK_PER_MILLI);
@@ -103,13 +109,23 @@ final class OldVerdicts {
     this.byPrefix = new SaltedMap<>(salt);
   }
 
-  void tipped(Prefix prefix) {
-    unread.putIfAbsent(prefix, Long.valueOf(steppedMillis));
+  void tipped(Prefix prefix, long byMillis) {
+    unread.merge(
+        prefix,
+        new Tip(byMillis, steppedMillis),
+        (held, next) -> new Tip(Math.max(held.byMillis, next.byMillis), held.waitingMillis));
+  }
+
+  long takenBytes() {
+    return unread.size() * TIP_BYTES
+        + byPrefix.size() * KEPT_BYTES
+        + batches.stream().filter(it -> !it.prefixes.isEmpty()).mapToLong(it -> it.verdicts).sum()
+            * Long.BYTES;
   }
 
   /** When the oldest tip that is not read yet came, or the highest long. Evidence must wait. */
   long waitingSinceMillis() {
-    return unread.isEmpty() ? Long.MAX_VALUE : unread.values().iterator().next();
+    return unread.isEmpty() ? Long.MAX_VALUE : unread.values().iterator().next().waitingMillis;
   }
 
   List<Verdict> on(Prefix prefix) {
@@ -144,8 +160,8 @@ final class OldVerdicts {
     long work = 0;
     while (work < allowed && !unread.isEmpty()) {
       Prefix prefix = unread.firstKey();
-      unread.remove(prefix);
-      work += WORK_PER_PREFIX + read(prefix, nowMillis);
+      long tipMillis = Math.min(nowMillis, Objects.requireNonNull(unread.remove(prefix)).byMillis);
+      work += WORK_PER_PREFIX + read(prefix, tipMillis, nowMillis);
       if (byPrefix.containsKey(prefix)) {
         onKept.accept(prefix);
       }
@@ -240,8 +256,11 @@ final class OldVerdicts {
     return batch;
   }
 
-  /** Keeps each reporter's last verdict of each side, if it is old. Returns how many it read. */
-  private int read(Prefix prefix, long nowMillis) {
+  /**
+   * Keeps each reporter's last verdict of each side, if it was old at the tip. Returns how many it
+   * read.
+   */
+  private int read(Prefix prefix, long tipMillis, long nowMillis) {
     var verdicts = new LongArrayList();
     on(prefix).stream()
         .filter(it -> it.stampMillis >= evidence.horizonMillis() - SHIFT_MILLIS)
@@ -251,7 +270,7 @@ final class OldVerdicts {
         prefix,
         (reporter, stance, _, stampMillis) -> {
           verdicts.add(new Verdict(reporter, stance, stampMillis).packed());
-          isAnyOld[0] |= stampMillis < nowMillis - SHIFT_MILLIS;
+          isAnyOld[0] |= stampMillis < tipMillis - SHIFT_MILLIS;
         });
     drop(prefix);
     var old = new LongArrayList();
@@ -259,7 +278,7 @@ final class OldVerdicts {
       Arrays.sort(verdicts.elements(), 0, verdicts.size());
       for (int i = 0; i < verdicts.size(); i++) {
         Verdict verdict = Verdict.of(verdicts.getLong(i));
-        if (verdict.stampMillis < nowMillis - SHIFT_MILLIS
+        if (verdict.stampMillis < tipMillis - SHIFT_MILLIS
             && (i + 1 == verdicts.size()
                 || Verdict.of(verdicts.getLong(i + 1)).claim() != verdict.claim())) {
           old.add(verdicts.getLong(i));

@@ -26,6 +26,7 @@ import repmesh.core.decision.state.Decision;
 import repmesh.core.decision.state.State;
 import repmesh.core.evidence.Support;
 import repmesh.core.host.Disk;
+import repmesh.core.host.Timing;
 import repmesh.core.log.PackedEntries;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Prefix;
@@ -426,6 +427,11 @@ public final class Decisions {
         : own.blocking(prefix) != null ? localBlockOf(prefix) : early.get(prefix);
   }
 
+  /** How many of its own sensor's accusations it keeps. */
+  public long accusationCount() {
+    return own.count();
+  }
+
   /** Whether the entry can make a local decision. */
   public boolean isLocalEvidence(Entry entry) {
     return own.takes(entry);
@@ -506,7 +512,11 @@ public final class Decisions {
       early.accused(prefix);
     }
     if (isPooledBlock(prefix) != wasBlocked) {
-      certification.credibility().tipped(prefix);
+      // A start, or a late fetch, takes up blocks that were made long ago.
+      long sinceMillis = certification.certified(prefix).sinceMillis();
+      certification
+          .credibility()
+          .tipped(prefix, wasBlocked ? Long.MAX_VALUE : sinceMillis + Timing.PROMISE_MILLIS);
     }
   }
 

@@ -78,6 +78,10 @@ final class OwnAccusations {
     policy = next;
   }
 
+  long count() {
+    return tables.stream().mapToLong(SensorAccusations::size).sum();
+  }
+
   boolean takes(Entry entry) {
     return possible.takes(entry);
   }

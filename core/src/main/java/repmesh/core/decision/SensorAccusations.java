@@ -75,6 +75,10 @@ final class SensorAccusations {
     this.byPrefix = new CompactMap<>(salt);
   }
 
+  int size() {
+    return byPrefix.size();
+  }
+
   boolean takes(Entry entry) {
     return entry.kind() == Kind.ATTACK && entry.confidence() >= leastConfidence;
   }

@@ -13,6 +13,7 @@ import repmesh.core.host.Every;
 import repmesh.core.host.Timing;
 import repmesh.core.host.Worker;
 import repmesh.core.log.EvidenceBudget;
+import repmesh.core.log.HeapBudget;
 import repmesh.core.log.PackedEntries;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
@@ -86,7 +87,13 @@ public final class EvidenceStore {
   /** Null while a visitor has it, which may ask for other verdicts meanwhile. */
   private SortedVerdicts.@Nullable Reader spareReader;
 
+  private long heapBytes = Long.MAX_VALUE;
+  private long roomBytes = Long.MAX_VALUE;
+  private long takenByOthers;
+
+  /** Its room, or what the others leave of that. */
   private long mostBytes = Long.MAX_VALUE;
+
   private long nowMillis = NEVER;
   private long horizonMillis = NEVER;
 
@@ -113,14 +120,23 @@ public final class EvidenceStore {
     loader = new RunLoader(pages, sealer, retention, worker);
   }
 
-  /** What it may take of such a heap. A quarter is left to the rest of the node. */
-  public static long roomIn(long heapBytes) {
-    return heapBytes / 4 * 3;
-  }
-
   /** Until then it has no bound. */
   public void fitIn(long heapBytes) {
-    limitTo(roomIn(heapBytes));
+    this.heapBytes = heapBytes;
+    limitTo(HeapBudget.evidenceRoomIn(heapBytes));
+  }
+
+  /** Blocks and confirmations take so much of the heap now. */
+  public void giveWayTo(long bytes) {
+    finish();
+    takenByOthers = bytes;
+    mostBytes = Math.min(roomBytes, HeapBudget.evidenceRoomIn(heapBytes, bytes));
+    sealer.limitTo(mostBytes);
+  }
+
+  /** What the mesh's blocks may take. */
+  public long blockRoomBytes() {
+    return HeapBudget.blockRoom(budget, heapBytes);
   }
 
   /** Posts are admitted by the memory that this states. */
@@ -407,15 +423,18 @@ public final class EvidenceStore {
 
   private void reviewRoom() {
     Weights weights = alerts.weights();
-    long bytes = budget.bytesToFill(mostBytes);
+    long statedBytes = budget.bytesToFill(roomBytes);
+    // Liars can fill the stated memory, so only what this node really lacks refuses every post.
+    long bytes = mostBytes < roomBytes ? Math.min(statedBytes, mostBytes) : statedBytes;
+    long halfBytes = HeapBudget.evidenceRoomIn(HeapBudget.heapFor(statedBytes), takenByOthers) / 2;
     long liveBytes = takenBytes() - sealer.unsealedBytes();
-    if (liveBytes > bytes / 2) {
+    if (liveBytes > halfBytes) {
       liveBytes = (long) (liveBytes * retention.liveFraction(deadMillis(), weights));
     }
     liveBytes += verdicts.tails().total() * budget.mostBytesPerVerdict();
     room.review(
         Math.max(0, PostingRoom.USABLE * bytes - liveBytes) / budget.mostBytesOfEachSeat(),
-        liveBytes > bytes / 2
+        liveBytes > halfBytes
             && retention.liveOfAllButLiars(deadMillis(), weights) > budget.usualVerdicts());
   }
 
@@ -446,8 +465,8 @@ public final class EvidenceStore {
   }
 
   void limitTo(long bytes) {
-    mostBytes = bytes;
-    sealer.limitTo(bytes);
+    roomBytes = bytes;
+    giveWayTo(takenByOthers);
   }
 
   /** Seals all that has come, at once. */

@@ -93,7 +93,7 @@ final class Observer {
   }
 
   void tip(int count) {
-    IntStream.range(0, count).forEach(number -> credibility.tipped(prefix(number)));
+    IntStream.range(0, count).forEach(number -> credibility.tipped(prefix(number), Long.MAX_VALUE));
   }
 
   void admit(Directory next) {

@@ -14,6 +14,7 @@ import repmesh.core.host.KeyFolder;
 import repmesh.core.host.Machine;
 import repmesh.core.host.PeerLinks;
 import repmesh.core.host.Signatures;
+import repmesh.core.host.Worker;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.replication.Outcome;
@@ -47,6 +48,7 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
   private final List<String> warnings = new ArrayList<>();
   private SignedRoster roster;
   private @Nullable MeshCore core;
+  private long heapBytes = Machine.USUAL_HEAP_BYTES;
   private long pollDueMillis = Long.MAX_VALUE;
   private long pausedUntilMillis;
   private long lastSyncMillis;
@@ -140,6 +142,11 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
     return answer;
   }
 
+  /** From its next start on. */
+  public void haveHeap(long bytes) {
+    heapBytes = bytes;
+  }
+
   public void start() {
     var keyFolder =
         new KeyFolder(
@@ -163,7 +170,9 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
             signer,
             new CountingVerifier(),
             new FakeTagging(),
-            mesh.random().split());
+            mesh.random().split(),
+            Worker.AT_ONCE,
+            heapBytes);
     core = new MeshCore(machine, mesh.rules(), roster, invitation, this);
     pollDueMillis = Long.MAX_VALUE;
     pollAt(mesh.nowMillis());

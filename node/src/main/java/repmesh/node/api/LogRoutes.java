@@ -126,8 +126,8 @@ final class LogRoutes {
       case Outcome.Overloaded(long retryAfterMillis) ->
           new Problem(
                   429,
-                  "This node cannot keep up with the mesh, or the evidence is nearly full."
-                      + " Nothing was logged; retry later.")
+                  "This node cannot keep up with the mesh, or its memory for evidence or blocks is nearly"
+                      + " full. Nothing was logged; retry later.")
               .retryAfter(retryAfterMillis)
               .toAnswer();
       case Outcome.NotFresh(boolean earlierTryMayAppear) ->

@@ -26,6 +26,7 @@ final class MetricsRoute {
       Status status,
       long rosterVersion,
       double sharedErrors,
+      double blockMemoryShare,
       Interventions interventions,
       Map<String, Long> gauges) {}
 
@@ -53,6 +54,7 @@ final class MetricsRoute {
                 node.status(),
                 node.directory().roster().version(),
                 node.sharedErrors(),
+                node.blockMemoryShare(),
                 node.policy().interventions(),
                 Map.copyOf(gauges.get())))
         .thenCombine(
@@ -84,6 +86,7 @@ final class MetricsRoute {
     out.put("reported_delay_seconds", status.sync().reportedDelayMillis() / 1e3);
     out.put("congested_gap_seconds", status.sync().congestedGapMillis() / 1e3);
     out.put("evidence_partial", status.sync().partial());
+    out.put("block_memory_ratio", glance.blockMemoryShare);
     out.put("writable", status.takesPosts());
     out.put("repaired", status.repair().repaired());
     out.put("logs_to_repair", status.repair().logsLeft());

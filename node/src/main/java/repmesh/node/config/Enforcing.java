@@ -48,6 +48,12 @@ public record Enforcing(
   /** A bouncer that uses ipset can take no more than 24 days. */
   private static final long MOST_LEASE_SECONDS = 7 * 86_400;
 
+  private static final int COPY_BYTES = 112;
+  private static final int BAN_BYTES = 96;
+  private static final int RANK_BYTES = 112;
+  private static final int INHERITED_BYTES = 256;
+  private static final int OFFENDER_BYTES = 96;
+
   private static final int BIRD_PORT = 1179;
   private static final long PRIVATE_AS = 64_666;
 
@@ -88,6 +94,22 @@ public record Enforcing(
 
   public Enforcing(long leaseMillis, List<Plan> plans) {
     this(leaseMillis, true, plans, Limiting.USUAL, null, 0);
+  }
+
+  /** What the enforcers keep in the heap for each block, by histograms of it. */
+  public long bytesPerBlock() {
+    long bytes = repeatHoldMillis > 0 ? OFFENDER_BYTES : 0;
+    for (Plan plan : plans) {
+      bytes += COPY_BYTES;
+      bytes += plan.target instanceof ToBouncers ? BAN_BYTES : 0;
+      bytes += plan.cap == NO_CAP ? 0 : RANK_BYTES;
+    }
+    return bytes;
+  }
+
+  /** What they keep besides, until the node has caught up: the last run's blocks. */
+  public long bytesPerInheritedBlock() {
+    return (long) plans.size() * INHERITED_BYTES;
   }
 
   /** A lease that is not set follows the hold. */

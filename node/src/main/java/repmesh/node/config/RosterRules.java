@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.MalformedException;
-import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.log.EvidenceBudget;
+import repmesh.core.log.HeapBudget;
 import repmesh.core.log.LogRetention;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
@@ -102,9 +102,9 @@ public final class RosterRules {
       return TOO_LONG_A_LIFE;
     }
     long needed = budget.bytes();
-    long room = EvidenceStore.roomIn(heapBytes);
+    long room = HeapBudget.evidenceRoomIn(heapBytes);
     // More than a third on top, since a JVM keeps back a part of its heap.
-    return room >= needed
+    return heapBytes >= HeapBudget.leastHeapBytes(budget)
         ? null
         : ("the roster needs %d MiB for evidence at each node, and this node's heap has room for %d. Give it"
                 + " more memory, such as REPMESH_JAVA_OPTS=-Xmx%dm on a machine that has it, or lower the mesh's"

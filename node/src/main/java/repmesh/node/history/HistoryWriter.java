@@ -2,8 +2,6 @@ package repmesh.node.history;
 
 import static repmesh.core.host.Timing.NEVER;
 
-import repmesh.core.decision.state.Block;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +13,9 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.decision.state.Block;
 import repmesh.core.decision.state.State;
 import repmesh.core.explain.PastState;
 import repmesh.core.log.entry.Prefix;
@@ -44,6 +44,7 @@ final class HistoryWriter {
   private final Path folder;
   private final Rules rules;
   private final long maxBytes;
+
   /** A {@link Decided} that is in force, in half the memory. With no block, its times are NEVER. */
   private record Held(Prefix prefix, State state, long sinceMillis, long untilMillis) {
     static Held of(Decided decided) {

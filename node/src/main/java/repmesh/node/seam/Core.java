@@ -15,6 +15,7 @@ import repmesh.core.Status;
 import repmesh.core.bytes.Hash;
 import repmesh.core.credibility.Conduct;
 import repmesh.core.credibility.Standing;
+import repmesh.core.decision.BlockRoom;
 import repmesh.core.decision.PrefixSnapshot;
 import repmesh.core.decision.state.Allowlist;
 import repmesh.core.decision.state.Block;
@@ -24,6 +25,7 @@ import repmesh.core.explain.EntryQuery;
 import repmesh.core.explain.Explanation;
 import repmesh.core.explain.Question;
 import repmesh.core.host.Timing;
+import repmesh.core.log.EvidenceBudget;
 import repmesh.core.log.Page;
 import repmesh.core.log.Sections;
 import repmesh.core.log.entry.Entry;
@@ -51,6 +53,9 @@ import repmesh.core.status.HostHealth;
 public final class Core {
   /** The most entries in one request. */
   public static final int MAX_REQUEST = MeshCore.MAX_REQUEST;
+
+  /** As in the alert RepmeshBlockMemoryFilling. */
+  private static final double MEMORY_WARNING_SHARE = 0.65;
 
   private final ConfidenceBudget budget = new ConfidenceBudget();
   private final long startNanos = System.nanoTime();
@@ -356,9 +361,19 @@ public final class Core {
                 .map(PolicyView.InForce::sentence),
             Stream.ofNullable(core.policy().waitsFor()),
             rules.warnings(roster().roster()).stream(),
+            Stream.ofNullable(memoryWarning()),
             Stream.ofNullable(core.pageObstacle()).map("This node is stale: %s."::formatted))
         .flatMap(it -> it)
         .toList();
+  }
+
+  private @Nullable String memoryWarning() {
+    double share = core.blockMemoryShare();
+    return share < MEMORY_WARNING_SHARE
+        ? null
+        : ("Blocks take %.0f%% of their memory. From %.0f%% on, posts that accuse many new prefixes get"
+                + " 429. Raise the roster's %s, as docs/sizing.md says.")
+            .formatted(100 * share, 100 * BlockRoom.SHORT, EvidenceBudget.SETTING);
   }
 
   public void explain(Question question, Consumer<Explanation> done) {
@@ -416,6 +431,11 @@ public final class Core {
   /** How many errors each seat has lately been excused, since more seats made them than can lie. */
   public double sharedErrors() {
     return core.credibility().sharedErrors();
+  }
+
+  /** How much of the mesh's memory for blocks is taken. */
+  public double blockMemoryShare() {
+    return core.blockMemoryShare();
   }
 
   public Condition condition() {
