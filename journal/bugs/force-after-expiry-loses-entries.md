@@ -15,3 +15,5 @@
 **Cost.** A forced roster takes 10 s, not 3, if one of its seats is down. A liar with a given-up key can have a forged page listed, as it could show one before. A survivor that is silent for the whole 10 s is left out until the roster is [forced again](forced-roster-unreadable.md).
 
 **Test.** `ClosingCoversTest.aForcedRosterKeepsWhatSurvivorsShowOnlyAfterItsClosing` and `andWhatFollowsArchivedOnes`.
+
+**Left.** Seed 6 among 6 founders grew to 16 seats, archived a log, and lost all but one honest seat and a liar. The liar withheld the final head, so the new keys could not cross the archived pages, and two entries stayed `disputed`. To take one survivor's signed page as the head would let a liar with a stolen key replace the log's past. `ClosingScript` therefore leaves over f honest survivors when it has both liars and missing pages.

@@ -63,6 +63,7 @@ public enum Scenario {
   LIARS_DECIDE,
   OUTGROWN_LIARS,
   ANY_ROSTER,
+  ANY_CLOSING,
   LONG_SLEEP,
   WEIGHTLESS_LIARS,
   QUIET_THIEF,
@@ -180,6 +181,7 @@ public enum Scenario {
           new ThiefScript(run, new Liars(run.world(), run.random().split(), List.of()))
               ::stealAnyKey;
       case ANY_ROSTER -> new RosterScript(run)::changeInTrouble;
+      case ANY_CLOSING -> () -> run.epilogues().add(new ClosingScript(run)::close);
       case LONG_SLEEP -> new OutageScript(run)::misleadTheLastClocks;
     };
   }

@@ -78,16 +78,18 @@ final class SimulatedFaults {
     run.epilogues().add(rosterChanges::stealAPast);
     run.epilogues().add(this::changeManySeats);
     run.epilogues().add(this::captureAcrossACut);
-    run.epilogues().add(this::interveneAtTimes);
+    run.epilogues().add(this::interveneOrClose);
   }
 
-  /** It comes last, since the other judges know nothing of the policy. */
-  private void interveneAtTimes() {
+  /** Either comes last: the other judges know nothing of the policy, nor of logs with no end. */
+  private void interveneOrClose() {
     if (random.nextBoolean() && world.seats().size() <= InterventionScript.MOST_SEATS) {
       run.stories().resume();
       run.clients().resumeRetrying();
       intervene();
       run.converge();
+    } else if (random.nextInt(3) > 0 && world.seats().size() <= ClosingScript.MOST_SEATS) {
+      new ClosingScript(run).close();
     }
   }
 

@@ -180,6 +180,20 @@ public final class SimulatedDisk implements Disk, SegmentLog {
     cache.vault.log(reporter).archive(archivedUpTo(reporter));
   }
 
+  @Override
+  public void expire(long beforeMillis, Map<Integer, Long> lastPages) {
+    lastPages.forEach((log, last) -> {
+      long through = archivedUpTo(log);
+      for (byte[] next;
+          through < last
+              && (next = medium.vault.get(log, through + 1)) != null
+              && StoredPage.readHeld(new ByteReader(next)).page().stampMillis() < beforeMillis; ) {
+        through++;
+      }
+      archive(log, through);
+    });
+  }
+
   public long archivedUpTo(int reporter) {
     return medium.vault.log(reporter).archivedUpTo();
   }

@@ -267,6 +267,10 @@ public final class World {
     sign(next.applyTo(roster.roster()));
   }
 
+  public void set(Map<String, List<String>> settings) {
+    sign(roster.roster().set(settings));
+  }
+
   /** Signs the newest roster again, as one that does without the seats of the one before. */
   public void force() {
     sign(Forced.of(roster.roster()));
