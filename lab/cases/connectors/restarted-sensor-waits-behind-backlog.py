@@ -43,6 +43,7 @@ def main():
         sensor.terminate()
         if took > 10:
             return ["old verdicts that had got a 503 held a new one back"]
+        return []
 
 
 run(main)
