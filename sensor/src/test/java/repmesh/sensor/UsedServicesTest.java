@@ -15,7 +15,7 @@ import repmesh.sensor.read.Format;
 class UsedServicesTest {
   private static final long SECOND = 1_735_689_600;
 
-  private enum Kind {
+  enum Kind {
     TCP,
     UDP,
     SYN
