@@ -37,8 +37,9 @@ import repmesh.node.store.DataFolder;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Opens what the commits 237feffb, 651dea09, 33831a28, 32a8cf83 and 44783acd wrote, as disk
- * versions 6 to 9. {@code scripts/upgrade} made the folders, and its constants name the prefixes.
+ * Opens what the commits 237feffb, 651dea09, 33831a28, 32a8cf83, 44783acd and f155936a wrote, as
+ * disk versions 6 to 10. {@code scripts/upgrade} made the folders, and its constants name the
+ * prefixes.
  */
 class UpgradeTest {
   private static final String BLOCKED = "203.0.10.0/24";
@@ -51,7 +52,14 @@ class UpgradeTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @CsvSource({"6, false", "7, true", "8, false", "9-32a8cf83, false", "9-44783acd, true"})
+  @CsvSource({
+    "6, false",
+    "7, true",
+    "8, false",
+    "9-32a8cf83, false",
+    "9-44783acd, true",
+    "10, false"
+  })
   void aMeshGoesOnThoughOneNodeIsWipedOneIsGoneAndSomeCrashMeanwhile(
       String version, boolean mergesHeads) throws IOException {
     JsonNode expected = RecordedMesh.unpack("disk-" + version, folder);
@@ -95,7 +103,7 @@ class UpgradeTest {
         checkLog(mesh, author, expected.get("requests"), writes);
       }
     }
-    if (!version.startsWith("9")) {
+    if (List.of("6", "7", "8").contains(version)) {
       // The verdicts of those count toward no new block.
       return;
     }
