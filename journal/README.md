@@ -121,6 +121,7 @@ Folders:
 - [A restart of 1,000 nodes](restart-of-a-thousand.md)
 - [A slow node among 3,000](slow-node-at-size.md)
 - [Logs on nodes that are short of CPU](slow-holders.md)
+- [The simulator starves seats of CPU and of bandwidth](simulated-overload.md)
 - [Votes first](votes-first.md)
 - [What outages cost a large mesh](outages-of-a-large-mesh.md)
 - [Why a mesh waited while CPU was idle](waiting-on-idle-cores.md)

@@ -259,7 +259,9 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [allowlist-half-line](allowlist-half-line.md)
 - [allowlist-lost](allowlist-lost.md)
 - [allowlist-vanishes-with-its-disk](allowlist-vanishes-with-its-disk.md)
+- [allows-queue-up-after-a-burst: each allow walked every block](allows-queue-up-after-a-burst.md)
 - [answers-taken-for-tries](answers-taken-for-tries.md)
+- [any-user-reads-the-policy: the files beside the key were open to all](any-user-reads-the-policy.md)
 - [archive-forgotten: archived pages passed for lost after all disks were replaced](archive-forgotten.md)
 - [archive-in-memory: pages could be moved to a folder that a reboot empties](archive-in-memory.md)
 - [archive-makes-read-error-last: a passing read error failed the disk until a restart](archive-makes-read-error-last.md)
@@ -271,16 +273,20 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [archived-key-never-answers: a retry got 503 for good once its page was archived](archived-key-never-answers.md)
 - [archived-keys-stop-writes: with a seat down, a wiped author did not know that its pages were archived](archived-keys-stop-writes.md)
 - [archived-start: a lost tail could not be rebuilt once the first pages were archived](archived-start.md)
+- [attack-after-lift-goes-unreported](attack-after-lift-goes-unreported.md)
 - [attacks-lapse-first](attacks-lapse-first.md)
 - [backdated-claim](backdated-claim.md)
 - [backdated-lies](backdated-lies.md)
 - [backlog-gives-up](backlog-gives-up.md)
+- [After a cut, a node on a thin link never stored its backlog](backlog-jams-thin-link.md)
 - [bare-majority-keeps-lifted-block](bare-majority-keeps-lifted-block.md)
 - [behind-scores-nothing](behind-scores-nothing.md)
+- [biflow-merged-flags](biflow-merged-flags.md)
 - [bird-exceeds-cap](bird-exceeds-cap.md)
 - [bird-forgets-longer-routes](bird-forgets-longer-routes.md)
 - [bird-ledger-calls-block-a-route](bird-ledger-calls-block-a-route.md)
 - [blind-roster-sign: a second signer saw nothing of what it signed](blind-roster-sign.md)
+- [blind-sensor-looks-alive](blind-sensor-looks-alive.md)
 - [block-with-no-certificate](block-with-no-certificate.md)
 - [bouncer-first-address](bouncer-first-address.md)
 - [bouncer-ignores-renewals](bouncer-ignores-renewals.md)
@@ -290,6 +296,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [broad-rule-accuses](broad-rule-accuses.md)
 - [burst-hides-all-scans](burst-hides-all-scans.md)
 - [burst-repeats-verdicts](burst-repeats-verdicts.md)
+- [busy-allowlist-is-not-read: a file that never rested was never read](busy-allowlist-is-not-read.md)
 - [busy-seat-ends-quorum-in-a-cut](busy-seat-ends-quorum-in-a-cut.md)
 - [busy-server-is-a-guesser](busy-server-is-a-guesser.md)
 - [buy-back-weight](buy-back-weight.md)
@@ -299,6 +306,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [Saving and counting votes made a late mesh later](certificates-cost-twice.md)
 - [A change during `roster publish` was voided in silence](change-during-roster-publish.md)
 - [claims-have-their-own-sync](claims-have-their-own-sync.md)
+- [A burst of blocks jammed thin links for good](claims-jam-thin-links.md)
 - [clocks-ahead](clocks-ahead.md)
 - [clocks-minutes-ahead](clocks-minutes-ahead.md)
 - [closed-log-disputed](closed-log-disputed.md)
@@ -320,6 +328,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [A roster could put a seat in a denied network](deny-cuts-seats.md)
 - [deny-ends-allow](deny-ends-allow.md)
 - [deny-private](deny-private.md)
+- [After a partial cut, a busy node gave 503 for up to 14 s](detour-stalls-posts.md)
 - [detour-too-late: a node behind one neighbour gave 503s on slow links](detour-too-late.md)
 - [detours-run-out](detours-run-out.md)
 - [disputed-outage-ends-policy](disputed-outage-ends-policy.md)
@@ -335,6 +344,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [errors-quote-the-parser](errors-quote-the-parser.md)
 - [estimates-differ](estimates-differ.md)
 - [eve-flush-is-a-flood](eve-flush-is-a-flood.md)
+- [eve-padded-syn](eve-padded-syn.md)
 - [eve-proto-006](eve-proto-006.md)
 - [events-differ-from-list](events-differ-from-list.md)
 - [events-miss-end-of-allow](events-miss-end-of-allow.md)
@@ -343,6 +353,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [An expired entry held up the replacement of a key](expired-entry-bars-roster.md)
 - [extra-debtor-frees-all](extra-debtor-frees-all.md)
 - [fast-clock-drops-blocks](fast-clock-drops-blocks.md)
+- [feed-ends-allows-at-rebuilt-node](feed-ends-allows-at-rebuilt-node.md)
 - [feed-hangs-in-an-answer](feed-hangs-in-an-answer.md)
 - [feed-loses-lines-at-stop](feed-loses-lines-at-stop.md)
 - [feed-power-cut-loses-lines](feed-power-cut-loses-lines.md)
@@ -357,6 +368,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [first-witness-punished](first-witness-punished.md)
 - [flagless-first-keepalives](flagless-first-keepalives.md)
 - [flagless-keepalives](flagless-keepalives.md)
+- [flood-split-by-domains](flood-split-by-domains.md)
 - [flood](flood.md)
 - [After new keys, a flooder kept its weight and made all nodes stale](flooder-after-key-rotation-stales-all.md)
 - [floor-by-operators-clock](floor-by-operators-clock.md)
@@ -367,6 +379,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [force-after-expiry-never-ends](force-after-expiry-never-ends.md)
 - [forced-roster-unreadable](forced-roster-unreadable.md)
 - [forged-old-mark: a thief with most witnesses forged an old log at the upgrade](forged-old-mark.md)
+- [forged-scan-blocks-a-service](forged-scan-blocks-a-service.md)
 - [forged-scan](forged-scan.md)
 - [forgotten-seal](forgotten-seal.md)
 - [forgotten-syncs: a failed disk forgot who waited for it](forgotten-syncs.md)
@@ -447,6 +460,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [liar-splits-a-lift](liar-splits-a-lift.md)
 - [Liars and one slow seat slowed the liars' own scoring](liars-lengthen-gap.md)
 - [lift-missed-after-outage](lift-missed-after-outage.md)
+- [lift-wakes-old-evidence](lift-wakes-old-evidence.md)
 - [lifted-block-returns-in-pause](lifted-block-returns-in-pause.md)
 - [lifted-local-returns-at-restart](lifted-local-returns-at-restart.md)
 - [lifted-pieces-stay](lifted-pieces-stay.md)
@@ -543,6 +557,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [output-eats-dot-new](output-eats-dot-new.md)
 - [A command's output replaced a private key](output-replaces-key.md)
 - [over-rate](over-rate.md)
+- [overtaken-datagrams](overtaken-datagrams.md)
 - [padding-erases-saved-history](padding-erases-saved-history.md)
 - [page-on-no-disk](page-on-no-disk.md)
 - [past-watch-rounds-away: `why --at` missed a watch at exactly 1%](past-watch-rounds-away.md)
@@ -570,6 +585,8 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [progress-in-every-claim](progress-in-every-claim.md)
 - [promoted-blocks-return-late](promoted-blocks-return-late.md)
 - [Behind a proxy, renewals let blocked packets pass](proxied-renewals-leak.md)
+- [pseudowire-no-control-word](pseudowire-no-control-word.md)
+- [pseudowire-private-network](pseudowire-private-network.md)
 - [put-back-author-hands-over: a restored author shortened its log for the new roster](put-back-author-hands-over.md)
 - [A machine that was put back to before the upgrade never wrote again](put-back-before-upgrade.md)
 - [quick-flood-is-one-sample](quick-flood-is-one-sample.md)
@@ -605,6 +622,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [renewals-lost](renewals-lost.md)
 - [renewed-policy-has-a-gap](renewed-policy-has-a-gap.md)
 - [repair-drops-idempotency-keys: repair kept pages and lost their keys](repair-drops-idempotency-keys.md)
+- [A wiped node on a thin link never repaired its disk](repair-floods-thin-link.md)
 - [repeated-hour-is-skipped](repeated-hour-is-skipped.md)
 - [repeated-on-call-allow](repeated-on-call-allow.md)
 - [repeated-renewal-fills-policy](repeated-renewal-fills-policy.md)
@@ -627,6 +645,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [restart-sweeps-too-soon](restart-sweeps-too-soon.md)
 - [restart-takes-untold-for-told](restart-takes-untold-for-told.md)
 - [restart-unmarks-waiting-lift](restart-unmarks-waiting-lift.md)
+- [restarted-sensor-waits-behind-backlog](restarted-sensor-waits-behind-backlog.md)
 - [restated-local-lost: a restated verdict made no local block](restated-local-lost.md)
 - [restored-backup-ignored: a backup beside a newer store was never read](restored-backup-ignored.md)
 - [retention-deletes-unarchived: a quiet log was deleted, and reached no archive](retention-deletes-unarchived.md)
@@ -655,6 +674,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [rotten-value-forgotten: the scrub dropped a rotten value](rotten-value-forgotten.md)
 - [row-marks-dropped](row-marks-dropped.md)
 - [rule-change](rule-change.md)
+- [A leaked run key signs as its seat for good](run-key-never-expires.md)
 - [sample-ack: an island of under half could acknowledge](sample-ack.md)
 - [sampled-spray-is-a-stream](sampled-spray-is-a-stream.md)
 - [saved-debt-ends-block](saved-debt-ends-block.md)
@@ -666,9 +686,12 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [seat-date-after-new-keys-stops-mesh](seat-date-after-new-keys-stops-mesh.md)
 - [second-outage-revives-blocks](second-outage-revives-blocks.md)
 - [second-renewal-ends-allow](second-renewal-ends-allow.md)
+- [sensor-gives-up](sensor-gives-up.md)
 - [sensor-hangs-in-an-answer](sensor-hangs-in-an-answer.md)
+- [sensor-misses-new-key](sensor-misses-new-key.md)
 - [settling-drops-acknowledged-guest](settling-drops-acknowledged-guest.md)
 - [sflow-every-packet](sflow-every-packet.md)
+- [sflow-repeats-count-twice](sflow-repeats-count-twice.md)
 - [shared-archive: a shared archive folder took every copy of a page](shared-archive.md)
 - [One list freed a network that another still named](shared-list-network.md)
 - [shared-mistake-kept-as-opinion](shared-mistake-kept-as-opinion.md)
@@ -688,6 +711,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [slow-receipts-stop-checks: a slow witness escaped the spot checks](slow-receipts-stop-checks.md)
 - [slow-refill](slow-refill.md)
 - [slow-relay](slow-relay.md)
+- [slow-reload-delays-blocks: a rest with no bound](slow-reload-delays-blocks.md)
 - [A quick replica took the renewals of a slow one](slow-replica-misses-renewals.md)
 - [snapshot-fork: two restored machines can acknowledge a number twice](snapshot-fork.md)
 - [A new key on a snapshot hid a change of the policy](snapshot-hides-policy.md)
@@ -706,12 +730,15 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [stale-sampling-rate](stale-sampling-rate.md)
 - [stall-in-repair-ends-writes: a stall of 8 s during repair ended all writes until a restart](stall-in-repair-ends-writes.md)
 - [start-accuses-allowed](start-accuses-allowed.md)
+- [A node that started behind a queue took a time that was seconds behind](start-behind-a-queue.md)
 - [The status failed at a wiped node that had kept a guest's log](status-500-for-unknown-guest.md)
+- [steady-blocks-raise-surge-alert: missing samples passed for quiet ones](steady-blocks-raise-surge-alert.md)
 - [stop-drops-last-verdicts](stop-drops-last-verdicts.md)
 - [strangers-cut-bouncers](strangers-cut-bouncers.md)
 - [suspension-guess](suspension-guess.md)
 - [swept-too-soon](swept-too-soon.md)
 - [syn-window-is-a-minute](syn-window-is-a-minute.md)
+- [syslog-loses-lines-behind-proxy](syslog-loses-lines-behind-proxy.md)
 - [syslog-loses-lines](syslog-loses-lines.md)
 - [syslog-repeats-for-ever](syslog-repeats-for-ever.md)
 - [A collector that resets idle connections got every line for ever](syslog-reset-repeats.md)
@@ -726,6 +753,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [two-exporters-one-address](two-exporters-one-address.md)
 - [A wiped sponsor gave a guest's place twice](two-guests-one-place.md)
 - [two-interfaces-double-tries](two-interfaces-double-tries.md)
+- [two-json-objects: `log --json` printed two](two-json-objects.md)
 - [Two rosters had one version](two-rosters-one-version.md)
 - [two-routers-double-count](two-routers-double-count.md)
 - [two-routers-hide-flood](two-routers-hide-flood.md)
@@ -767,6 +795,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [why-incomplete: `why` could miss a block's accusers](why-incomplete.md)
 - [why-trusts-failed-disk: a holder that could not read called its scan complete](why-trusts-failed-disk.md)
 - [A range that did not fit held up those that did](wide-range-holds-up-expansion.md)
+- [wipe-breaks-allowlist-copy: a false warning, for good](wipe-breaks-allowlist-copy.md)
 - [wipe-forgets-unanswered](wipe-forgets-unanswered.md)
 - [wipe-restates-acknowledged](wipe-restates-acknowledged.md)
 - [wiped-majority](wiped-majority.md)

@@ -82,6 +82,11 @@ class SeedSweepTest {
   }
 
   @Test
+  void nodesThatRestartOnFullLinksEndNoBlockEarly() {
+    assertThat(simulation(Scenario.OVERLOAD, null, EventLog.NONE).run(14).failure()).isNull();
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     var first = new ArrayList<Integer>();
     var second = new ArrayList<Integer>();

@@ -1,0 +1,37 @@
+# The simulator starves seats of CPU and of bandwidth
+
+*Status: stands. Subject: overload.*
+
+## The problem
+
+No random seed ever made a node late. So the code for overload had never met a cut, a wipe or a liar, and two meshes that jammed thin links were found only on real nodes.
+
+## The model
+
+| | |
+|---|---|
+| prices | 50 µs a frame, sent or received, and 50 ns a byte, which stands for its verdicts too. 45 µs a signature, 20 µs for filing a page, and 20 µs a poll. They are rounded from [earlier ones](congestion.md), and were not fitted again |
+| CPU | Work is always counted, and takes time only at a slowed machine |
+| links | A machine's links share its bandwidth evenly. Frames wait in the node's own `SendQueue`, behind a socket of 32 kB |
+| load | What a member has needed on average so far, over what the starved one has: 0.7 to 3, for 5 to 40 s |
+| the worker | It runs its tasks only in `finish`. No seed has shown a forgotten one |
+
+It leaves out packet loss, a full receive buffer, garbage collection and a cold compiler. The seeds' traffic has no bursts, so those are in `ThinLinksTest`.
+
+A starved seat may be late without limit. So the judge holds it to no deadline, and counts it as out of reach for a lift. A first judge counted it as in reach, and demanded lifts that rightly waited for its pages.
+
+To draw overload from a seed's own numbers would have changed every seed, also those that once found a bug. So the seed's last digit decides.
+
+## What it found
+
+Seed 14 found [a start behind a queue](bugs/start-behind-a-queue.md). After that fix, 531 seeds ran from 7900000 on, with `--scenario overload` and 3 + seed % 5 founders. 13 failed:
+
+| seeds, less 7900000 | what | cause |
+|---|---|---|
+| 20, 40, 95, 195, 255, 380, 421 | A roster waits, or nodes cannot write | reboot-in-a-change, which needs no overload. Only the first four were traced |
+| 181 | After a suspension of 2 s, a block outlasts its hold by 6 s. It is marked `stale` | Not shown. The doubt seems to include the answers' delay |
+| 352 | A `stale` node drops a certified block, while rosters change | Not traced |
+| 431 | Most nodes' time is 16 s behind. One that kept the time is `stale`, and lifts late | Not traced |
+| 339, 443, 471 | A 503, a node that is `stale` 20 s after the heal, and a roster that waits | Not traced |
+
+In an earlier form of the scenario, two connected nodes of 76 differed on a lift for 10 s. That run was not kept.
