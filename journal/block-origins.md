@@ -29,6 +29,22 @@ It also held that no vote should read the policy. Now one does, so seats that di
 
 An attack finding takes 2 to 13 bytes more, and a certified prefix about 32 bytes more of memory. Each new block takes one more tally.
 
+## Measured
+
+Four real nodes had a core each, on a busy machine, with 400,000 prefixes and no enforcer. The time is from the command's return until every node's totals showed it, at `aa53055e`.
+
+| | s | CPU of a node, s |
+|---|--:|--:|
+| promote, twice | 6.4, 4.9 | 4.7, 3.2 |
+| promote, while a simulator shared the cores | 10.7 | 4.1 |
+| a pause that was drafted before the blocks | 6.0 | 4.8 |
+| its end | 5.6 | 5.2 |
+| lift | 4.6 | 4.9 |
+
+The last three are of one run each, which also shared its cores. Nothing was made faster on purpose.
+
+With the rule before, 9 of the 16 seeds of `simulate --scenario interventions --nodes 6 --seeds 1001..1016` fail. With this one, 1001 to 1070 pass.
+
 ## What is left
 
 - A lift that is published over a life after a quorum in its span misses that quorum, if it was neither the block's first nor, by then, its newest.
