@@ -30,7 +30,7 @@ They do not, once a running seat votes with the time that it keeps and not with 
 
 ## An island that has restarted
 
-It learns the time if over f seats in it kept running, and otherwise not. By its own clocks it could be a year ahead, and take the mesh along when the cut heals.
+It learns the time if over f seats in it kept running, or [keeps it by its machines' uptimes](bugs/restart-in-a-cut-drops-blocks.md), and otherwise not. By its own clocks it could be a year ahead, and take the mesh along when the cut heals.
 By its last certificate it would be behind, and liars could replay the heartbeats of that hour to make it fresh.
 
 ## What is left

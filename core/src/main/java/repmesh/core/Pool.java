@@ -65,6 +65,10 @@ final class Pool implements Certification.Listener {
   private long inheritedBytes;
   private boolean hasCaughtUp;
   private boolean hasKnownTheTime;
+
+  /** The last guess of the time. It goes back when a fast clock is put right. */
+  private long guessMillis = NEVER;
+
   private boolean hasOwnVerdicts;
 
   Pool(
@@ -281,6 +285,13 @@ final class Pool implements Certification.Listener {
       guessed.forEach(changed::add);
       guessed.clear();
       recalled.startOver();
+    }
+    if (!hasKnownTheTime) {
+      if (clock.nowMillis() < guessMillis - Timing.SPREAD_MILLIS) {
+        guessed.forEach(changed::add);
+        recalled.startOver();
+      }
+      guessMillis = clock.nowMillis();
     }
     if (!clock.doubt().prolongsAs(doubt)) {
       doubt = clock.doubt();

@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ public final class BootMarker implements SideRecord {
   private static final Logbook LOG = Logbook.of(BootMarker.class);
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final String PRIVATE = "rwx------";
+  private static final String TIME = ".time";
 
   private final Path folder;
   private final Path file;
@@ -38,8 +40,12 @@ public final class BootMarker implements SideRecord {
   private byte @Nullable [] value;
 
   BootMarker(Path folder, Key id, Executor coreThread) {
+    this(folder, id.toString(), coreThread);
+  }
+
+  private BootMarker(Path folder, String name, Executor coreThread) {
     this.folder = folder;
-    this.file = folder.resolve(id.toString());
+    this.file = folder.resolve(name);
     this.coreThread = coreThread;
     try {
       makePrivateFolder();
@@ -54,10 +60,17 @@ public final class BootMarker implements SideRecord {
     }
   }
 
+  /** A second value, for the mesh's time. */
+  static BootMarker ofTime(Key id, Executor coreThread) {
+    return new BootMarker(folder(), id + TIME, coreThread);
+  }
+
   /** Does to a stopped node what a reboot would. */
   public static void remove(Key id) throws IOException {
-    Files.deleteIfExists(folder().resolve(id.toString()));
-    Files.deleteIfExists(folder().resolve(id + ".new"));
+    for (String name : List.of(id.toString(), id + TIME)) {
+      Files.deleteIfExists(folder().resolve(name));
+      Files.deleteIfExists(folder().resolve(name + ".new"));
+    }
   }
 
   /** A service's sandbox keeps nothing in /dev/shm, so systemd gives it a folder under /run. */
@@ -129,7 +142,7 @@ public final class BootMarker implements SideRecord {
     bootId = null;
     LOG.warn(
         "cannot keep a boot marker in {} ({}), so each start of this node waits for as many seats as after a reboot",
-        folder,
+        file,
         cause.getMessage());
   }
 }

@@ -39,7 +39,8 @@ final class CoreStart {
             parts.opener().apply(ShadowFile.of(keyFile, id, "policy")),
             parts.historyBesideKey(),
             parts.historyBesideKey().segments(),
-            new BootMarker(BootMarker.folder(), id, parts.thread()));
+            new BootMarker(BootMarker.folder(), id, parts.thread()),
+            BootMarker.ofTime(id, parts.thread()));
     var machine =
         new Machine(
             parts.clock(),

@@ -304,5 +304,14 @@ public final class Node implements AutoCloseable {
     public OptionalLong suspendedMillis() {
       return Suspension.totalMillis();
     }
+
+    /** On Linux every JVM counts its nanoseconds from the boot. */
+    @Override
+    public OptionalLong sinceBootMillis() {
+      OptionalLong sleptMillis = Suspension.totalMillis();
+      return sleptMillis.isEmpty()
+          ? sleptMillis
+          : OptionalLong.of(System.nanoTime() / 1_000_000 + sleptMillis.getAsLong());
+    }
   }
 }

@@ -3,6 +3,7 @@ package repmesh.core.certification;
 import static repmesh.core.host.Timing.NEVER;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -73,6 +74,7 @@ public final class Certification {
   private final InheritedFindings inherited;
   private final RecalledVotes recalled;
   private final SavedVotes savedVotes;
+  private final SavedAttacks savedAttacks;
   private final boolean isGuest;
   private final long carriedMillis;
   private final boolean carriesFindings;
@@ -135,9 +137,18 @@ public final class Certification {
     recalled = new RecalledVotes(certified, freshness, clock, salt, listener::changed);
     savedVotes = new SavedVotes(machine, history, certified, replica);
     isGuest = Reporter.isGuest(peers.self());
+    savedAttacks = new SavedAttacks(machine.disk(), salt, listener::changed);
     attacks =
         new FoundAttacks(
-            span, tallies, certified, inherited, recalled, clock, salt, listener::changed);
+            span,
+            tallies,
+            certified,
+            inherited,
+            recalled,
+            savedAttacks,
+            clock,
+            salt,
+            listener::changed);
     lifts =
         new FoundLifts(
             machine.keyFolder().history(), attacks, tallies, certified, gossip, clock, salt);
@@ -180,6 +191,7 @@ public final class Certification {
     weigh();
     lifts.load();
     evidence.giveWayTo(heldBytes(0));
+    savedAttacks.load();
     evidence.load(
         machine.disk(),
         secret,
@@ -393,6 +405,12 @@ public final class Certification {
   public void save() {
     replica.save();
     lifts.save();
+    savedAttacks.save(attacksToSave());
+  }
+
+  /** A node that is current soon has their certificates, and a burst has many to write. */
+  private Map<Prefix, FoundAttacks.Found> attacksToSave() {
+    return freshness.isCurrent() ? Map.of() : attacks.due();
   }
 
   /** Only while the time is known. */
@@ -417,6 +435,10 @@ public final class Certification {
     evidence.expire(certified.countedMillis() - rules.memoryMillis(), horizonMillis());
     shares.tick();
     attacks.tick(evidence.overdrafts());
+    if (freshness.isCurrent()) {
+      savedAttacks.clear();
+    }
+    savedAttacks.saveIfDue(clock.uptimeMillis(), attacksToSave());
     lifts.tick();
     certified.outcomes().review(history.floorMillis(), clock.nowMillis());
     certified.rights().review(history.floorMillis(), clock.nowMillis());
@@ -495,6 +517,7 @@ public final class Certification {
     if (!next.tallyAs(weights())) {
       tallies.weigh(next, clock.nowMillis());
       attacks.weighed();
+      savedAttacks.clear();
     }
   }
 

@@ -2,6 +2,7 @@ package repmesh.core.certification;
 
 import static repmesh.core.host.Timing.NEVER;
 
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -63,6 +64,7 @@ public final class FoundAttacks {
   private final CertifiedFindings certified;
   private final InheritedFindings inherited;
   private final RecalledVotes recalled;
+  private final SavedAttacks saved;
   private final MeshClock clock;
   private final Consumer<Prefix> changed;
   private final CompactMap<Prefix, Found> due;
@@ -87,6 +89,7 @@ public final class FoundAttacks {
       CertifiedFindings certified,
       InheritedFindings inherited,
       RecalledVotes recalled,
+      SavedAttacks saved,
       MeshClock clock,
       Salt salt,
       Consumer<Prefix> changed) {
@@ -96,6 +99,7 @@ public final class FoundAttacks {
     this.certified = certified;
     this.inherited = inherited;
     this.recalled = recalled;
+    this.saved = saved;
     this.clock = clock;
     this.changed = changed;
     this.due = new CompactMap<>(salt);
@@ -107,7 +111,12 @@ public final class FoundAttacks {
   public @Nullable Found of(Prefix prefix) {
     Found found = inEvidence(prefix);
     found = found != null ? found : recalled.dueBlock(prefix);
-    return found != null ? found : inherited.dueBlock(prefix);
+    found = found != null ? found : inherited.dueBlock(prefix);
+    return found != null ? found : saved.of(prefix);
+  }
+
+  Map<Prefix, Found> due() {
+    return due;
   }
 
   /** Each prefix whose lifts have changed must then be {@link #reviewLifts reviewed}. */
@@ -198,6 +207,7 @@ public final class FoundAttacks {
 
   /** The evidence has raised its alert. */
   void alerted(Prefix prefix, long quorumMillis) {
+    saved.foundAgain(prefix, quorumMillis);
     if (tallies.isTooLateToFind(quorumMillis)) {
       drop(prefix, quorumMillis);
     } else {

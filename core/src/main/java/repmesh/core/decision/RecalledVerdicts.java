@@ -71,7 +71,9 @@ public final class RecalledVerdicts {
 
   /** What was read so far was dated, or left out, by a guess of the time. */
   public void startOver() {
-    formerLife.save(startedMillis());
+    if (clock.isKnown()) {
+      formerLife.save(startedMillis());
+    }
     decisions.dateRecalledAgain();
     firstRead = lastOnDisk + 1;
     hasMoreOnDisk = true;

@@ -14,4 +14,9 @@ public interface Clock {
   default OptionalLong suspendedMillis() {
     return OptionalLong.empty();
   }
+
+  /** How long the machine has run, with or without this process. Empty if it cannot tell. */
+  default OptionalLong sinceBootMillis() {
+    return OptionalLong.empty();
+  }
 }

@@ -13,6 +13,7 @@ package repmesh.core.host;
  * @param history a second copy of the certificates and the proofs of forks, which its vote rests on
  * @param claims and of the certified claims
  * @param bootMarker is not with the others, and lasts only until the machine boots or is put back
+ * @param bootTime likewise: the mesh's time, by how long the machine has run
  */
 public record KeyFolder(
     SideRecord tail,
@@ -24,4 +25,5 @@ public record KeyFolder(
     SideRecord policy,
     Disk history,
     SegmentLog claims,
-    SideRecord bootMarker) {}
+    SideRecord bootMarker,
+    SideRecord bootTime) {}

@@ -34,19 +34,19 @@ public record FreshnessStatus(
   }
 
   public EvidenceState evidence(MeshClock clock) {
-    long nowMillis = clock.nowMillis();
-    if (nowMillis < wholeUntilMillis) {
-      return nowMillis < completeUntilMillis ? EvidenceState.COMPLETE : EvidenceState.WHOLE;
+    if (holds(wholeUntilMillis, clock)) {
+      return holds(completeUntilMillis, clock) ? EvidenceState.COMPLETE : EvidenceState.WHOLE;
     }
-    return nowMillis < inTouchUntilMillis ? EvidenceState.IN_TOUCH : EvidenceState.OUT_OF_TOUCH;
+    return holds(inTouchUntilMillis, clock) ? EvidenceState.IN_TOUCH : EvidenceState.OUT_OF_TOUCH;
   }
 
   /** Whether it would be whole if a bare majority were enough. */
   public boolean hasWhatMostHave(MeshClock clock) {
-    return clock.nowMillis() < withMostUntilMillis;
+    return holds(withMostUntilMillis, clock);
   }
 
+  /** To a node whose time is behind, liars could replay the heartbeats of that hour. */
   private static boolean holds(long untilMillis, MeshClock clock) {
-    return clock.isKnown() && clock.nowMillis() < untilMillis;
+    return clock.isCertain() && clock.nowMillis() < untilMillis;
   }
 }

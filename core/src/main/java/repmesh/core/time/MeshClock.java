@@ -33,10 +33,13 @@ public final class MeshClock {
   /** A sample has so long to settle a doubt, and those who are behind to come forward. */
   private static final long SETTLING_MILLIS = 3 * Timing.SPREAD_MILLIS;
 
+  private final int self;
   private final Clock clock;
   private final Membership membership;
   private final Diagnostics diagnostics;
   private final SavedTime saved;
+  private final BootTime bootTime;
+  private final BootTime.@Nullable Kept lastRun;
   private final TimePoll poll;
   private final TimeRelay relay;
   private final FirstTime firstTime;
@@ -48,6 +51,12 @@ public final class MeshClock {
   private long offset;
 
   private long wallOffset;
+
+  /** What answers go by while the time is guessed. Other seats are told the clock as it is now. */
+  private long guessOffset;
+
+  /** Whether the time is in doubt, most seats have been asked in vain, and one agrees. */
+  private boolean isCutOff;
 
   /** The least that the disk and the certificates allow. */
   private long provedOffset;
@@ -74,6 +83,7 @@ public final class MeshClock {
       Signatures signatures,
       Membership membership,
       Diagnostics diagnostics) {
+    self = peers.self();
     this.clock = machine.clock();
     this.membership = membership;
     this.diagnostics = diagnostics;
@@ -87,7 +97,10 @@ public final class MeshClock {
     floorMillis = saved.reachedMillis(membership.term());
     firstTime = new FirstTime(settledMillis, floorMillis);
     provedOffset = floorMillis - settledMillis;
-    offset = guessedOffset();
+    offset = orProved(wallOffset);
+    bootTime = new BootTime(machine.keyFolder().bootTime(), clock);
+    lastRun = bootTime.load(membership.term());
+    guessOffset = lastRun == null ? wallOffset : lastRun.offset();
     peers.on(
         MessageType.PROBE,
         Probe::read,
@@ -99,7 +112,9 @@ public final class MeshClock {
    */
   public long nowMillis() {
     long uptimeMillis = watchTheClock();
-    return Math.max(floorMillis, uptimeMillis + offset);
+    return Math.max(
+        floorMillis,
+        uptimeMillis + (certainty == Certainty.GUESSED ? orProved(guessOffset) : offset));
   }
 
   /** The machine's, for timeouts. */
@@ -112,10 +127,16 @@ public final class MeshClock {
     return suspensions;
   }
 
-  /** While it is not, the node signs nothing and is not fresh. */
+  /** While it is not, the node pools and signs nothing. A known time is never ahead. */
   public boolean isKnown() {
     long uptimeMillis = watchTheClock();
-    return certainty == Certainty.KEPT && floorMillis - (uptimeMillis + offset) <= PRECISION_MILLIS;
+    return (certainty == Certainty.KEPT || (certainty == Certainty.DOUBTED && isCutOff))
+        && floorMillis - (uptimeMillis + offset) <= PRECISION_MILLIS;
+  }
+
+  /** Whether it is known not to be behind either. Until then the node is not fresh. */
+  public boolean isCertain() {
+    return isKnown() && certainty == Certainty.KEPT;
   }
 
   /** The time has lost no more than this machine's clock says. */
@@ -184,6 +205,10 @@ public final class MeshClock {
     } else {
       follow(uptimeMillis);
     }
+    isCutOff = certainty == Certainty.DOUBTED && mayGoOnInDoubt(uptimeMillis);
+    if (certainty.keepsTheTime()) {
+      bootTime.save(new BootTime.Kept(offset, wallOffset, keptTerm));
+    }
     boolean isDisputed = certainty == Certainty.KEPT && reviewOutage(echo(uptimeMillis));
     // To ask all takes a signature of each, which a node that is slow to start can least afford.
     if (isDisputed
@@ -247,6 +272,7 @@ public final class MeshClock {
             : firstTime.next(
                 certainty, poll.ofAll(own), roster(), membership.term(), liars(), uptimeMillis);
     if (step == null) {
+      resumeIfCutOff(poll.ofAll(own), uptimeMillis);
       return;
     }
     // A reading is behind by its delay, so a guess that is just ahead of it is the better.
@@ -269,6 +295,37 @@ public final class MeshClock {
   }
 
   /**
+   * The node goes on as if it had only been paused. If the clock has leapt while it was down, the
+   * machine may have slept for that long, and a mesh that starts would stay behind for good.
+   */
+  private void resumeIfCutOff(TimeReadings answers, long uptimeMillis) {
+    if (certainty == Certainty.GUESSED
+        && lastRun != null
+        && lastRun.term() >= membership.term()
+        && wallOffset - lastRun.wallOffset() <= FirstTime.ROUGH_MILLIS
+        && hasAskedInVain(answers, uptimeMillis)) {
+      certainty = Certainty.DOUBTED;
+      offset = Math.max(guessOffset, provedOffset);
+      keptTerm = lastRun.term();
+      suspensions.add(uptimeMillis, 0);
+    }
+  }
+
+  /** A node that is alone has nobody to pool with, and may have woken before its network. */
+  private boolean mayGoOnInDoubt(long uptimeMillis) {
+    TimeReadings keepers = poll.ofAll(echo(uptimeMillis)).keepers();
+    return hasAskedInVain(keepers, uptimeMillis)
+        && (isCutOff
+            || keepers.near(offset, AGREEMENT_MILLIS).where(it -> it.seat() != self).count() > 0);
+  }
+
+  /** By then a sample, and a whole round of all seats, have had the time to answer. */
+  private boolean hasAskedInVain(TimeReadings answers, long uptimeMillis) {
+    return !answers.areMost()
+        && uptimeMillis - settledMillis > SETTLING_MILLIS / 2 + 2 * poll.askingAllMillis();
+  }
+
+  /**
    * An honest seat's round trip, all of which the answers may have spent in a queue. Or else each
    * restart in an overload would lose that much, and take old news for new.
    */
@@ -284,8 +341,8 @@ public final class MeshClock {
   /**
    * A clock that is behind the disk says nothing, not even how long the node ran after its save.
    */
-  private long guessedOffset() {
-    return wallOffset >= provedOffset ? wallOffset : provedOffset + SavedTime.PERIOD_MILLIS;
+  private long orProved(long clockOffset) {
+    return clockOffset >= provedOffset ? clockOffset : provedOffset + SavedTime.PERIOD_MILLIS;
   }
 
   private void follow(long uptimeMillis) {
@@ -300,9 +357,12 @@ public final class MeshClock {
         keepers
             .where(it -> it.offset() > offset + PRECISION_MILLIS)
             .keepersSince(membership.term());
-    // Unless most know of no later roster, the node may be counting on too few liars.
+    // Unless most know of no later roster, the node may be counting on too few liars. So in a cut
+    // it follows them only as far as its own clock has jumped.
     if (liars.isExceededBy(ahead)
-        && sample.where(it -> it.echo().term() <= membership.term()).areMost()) {
+        && (sample.where(it -> it.echo().term() <= membership.term()).areMost()
+            || (certainty == Certainty.DOUBTED
+                && liars.highest(ahead) <= wallOffset + AGREEMENT_MILLIS))) {
       if (certainty == Certainty.DOUBTED) {
         suspensions.prolongLast(liars.highest(ahead) - offset);
       }
@@ -400,7 +460,11 @@ public final class MeshClock {
       jumpedAhead(jumpMillis);
     }
     if (certainty == Certainty.GUESSED) {
-      offset = guessedOffset();
+      offset = orProved(wallOffset);
+      // Either side of a jump may be the wrong one, and the earlier ends no block too soon.
+      if (lastRun == null && wallOffset >= provedOffset) {
+        guessOffset = Math.min(guessOffset, wallOffset);
+      }
     }
     return uptimeMillis;
   }
@@ -412,11 +476,16 @@ public final class MeshClock {
             ? Math.clamp(total.getAsLong() - suspendedMillis.getAsLong(), 0, jumpMillis)
             : 0;
     suspendedMillis = total;
-    offset += sleptMillis > PRECISION_MILLIS ? sleptMillis : 0;
+    if (sleptMillis > PRECISION_MILLIS) {
+      offset += sleptMillis;
+      guessOffset += sleptMillis;
+    }
     suspensions.add(clock.uptimeMillis(), sleptMillis);
     poll.startOver();
-    if (certainty == Certainty.KEPT && jumpMillis - sleptMillis > AGREEMENT_MILLIS) {
+    if (certainty.keepsTheTime() && jumpMillis - sleptMillis > AGREEMENT_MILLIS) {
       certainty = Certainty.DOUBTED;
+      settledMillis = clock.uptimeMillis();
+      isCutOff = false;
     }
   }
 

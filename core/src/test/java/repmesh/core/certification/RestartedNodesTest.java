@@ -109,7 +109,7 @@ class RestartedNodesTest {
     TestNode remote = story.mesh.node(11);
     story.mesh.connect(
         (one, other) -> Math.max(one, other) < wellLinked || Math.abs(one - other) == 1);
-    remote.kill();
+    remote.cutPower();
     remote.stepClock(-3_600_000);
     story.mesh.run(60_000);
 

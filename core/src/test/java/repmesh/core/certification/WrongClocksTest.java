@@ -65,7 +65,7 @@ class WrongClocksTest {
     TestNode accuser = story.mesh.node(0);
     story.say(Kind.ATTACK, TARGET, 0, 1);
     story.mesh.run(3_000);
-    accuser.kill();
+    accuser.cutPower();
     story.say(Kind.CLEAR, TARGET, 1, 5);
     story.mesh.run(30_000);
 
@@ -87,7 +87,7 @@ class WrongClocksTest {
     story.awaitReady();
     story.mesh.run(65_000);
     story.await(Story::blocks);
-    story.mesh.nodes().subList(3, 7).forEach(TestNode::kill);
+    story.mesh.nodes().subList(3, 7).forEach(TestNode::cutPower);
 
     TestNode fast = story.mesh.node(3);
     fast.stepClock(hoursAhead * HOUR);

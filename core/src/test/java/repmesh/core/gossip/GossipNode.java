@@ -124,6 +124,7 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
                 unused,
                 disk,
                 disk,
+                unused,
                 unused),
             key,
             FakeSigner.VERIFIER,

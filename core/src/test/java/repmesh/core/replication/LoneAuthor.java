@@ -108,7 +108,8 @@ final class LoneAuthor implements Clock, PeerLinks, MeshCore.Listener {
             side.sideRecord("policy"),
             side,
             side,
-            side.sideRecord("marker"));
+            side.sideRecord("marker"),
+            side.sideRecord("boot-time"));
     var machine =
         new Machine(
             this,

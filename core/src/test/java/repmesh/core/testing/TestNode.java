@@ -159,7 +159,8 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
             besideKey.sideRecord("policy"),
             besideKey,
             besideKey,
-            bootScoped.sideRecord("marker"));
+            bootScoped.sideRecord("marker"),
+            bootScoped.sideRecord("time"));
     var machine =
         new Machine(
             this,
@@ -227,6 +228,11 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
   @Override
   public OptionalLong suspendedMillis() {
     return OptionalLong.of(reportedFrozenMillis);
+  }
+
+  @Override
+  public OptionalLong sinceBootMillis() {
+    return OptionalLong.of(uptimeMillis() + reportedFrozenMillis);
   }
 
   /** Liars' frames always wait from now on, though everyone else's get their turn. */

@@ -314,7 +314,7 @@ class MeshClockTest {
   void anIslandThatRestartsOnWrongClocksDoesNotTakeTheMeshWithIt() {
     Prefix blocked = block(mesh, 1);
     mesh.cut(seat -> seat < 3);
-    nodes(0, 3).forEach(TestNode::kill);
+    nodes(0, 3).forEach(TestNode::cutPower);
     nodes(0, 3).forEach(node -> node.stepClock(YEAR));
     nodes(0, 3).forEach(TestNode::start);
     mesh.run(30_000);
@@ -416,7 +416,7 @@ class MeshClockTest {
       nonces.add(answer.probe().nonce());
       return false;
     });
-    remote.kill();
+    remote.cutPower();
     remote.stepClock(YEAR);
     remote.start();
     mesh.run(20_000);

@@ -105,7 +105,8 @@ final class SharedCore implements AutoCloseable {
     // A seat that has lost its tail says so, and its answers then count for nothing.
     SideRecord tail = disk.sideRecord(new byte[0]);
     SideRecord proof = disk.sideRecord(proofOf(roster, cast));
-    var keyFolder = new KeyFolder(tail, none, none, none, proof, none, none, disk, disk, none);
+    var keyFolder =
+        new KeyFolder(tail, none, none, none, proof, none, none, disk, disk, none, none);
     var machine =
         new Machine(
             cast.clock,

@@ -164,6 +164,7 @@ final class RecordedMesh implements AutoCloseable, Tap {
             key.policy(),
             key.history(),
             key.claims(),
+            new NoBootMarker(coreThread),
             new NoBootMarker(coreThread)),
         real.signer(),
         real.verifier(),

@@ -189,6 +189,7 @@ public final class MemoryMesh implements Clock, MeshCore.Listener {
         missing,
         new MemoryDisk(tasks::add),
         new NoSegments(),
+        missing,
         missing);
   }
 

@@ -10,6 +10,7 @@ import repmesh.core.host.KeyFolder;
 public final class SimulatedKeyFolder {
   private final List<SimulatedSideRecord> records = new ArrayList<>();
   private final SimulatedSideRecord bootMarker;
+  private final SimulatedSideRecord bootTime;
   private final SimulatedDisk history;
   private final Runnable emptyHistory;
   private final KeyFolder folder;
@@ -24,6 +25,7 @@ public final class SimulatedKeyFolder {
     var tail = new SimulatedSideRecord(world, machine, random);
     records.add(tail);
     bootMarker = missing.get();
+    bootTime = missing.get();
     history = new SimulatedDisk(world, machine, random);
     emptyHistory = history.backUp();
     folder =
@@ -37,7 +39,8 @@ public final class SimulatedKeyFolder {
             missing.get(),
             history,
             history,
-            bootMarker);
+            bootMarker,
+            bootTime);
   }
 
   /** As when the key alone is put on a new machine. */
@@ -59,7 +62,7 @@ public final class SimulatedKeyFolder {
   public Runnable backUp() {
     List<Runnable> copies =
         records.stream()
-            .filter(record -> !record.equals(bootMarker))
+            .filter(record -> !record.equals(bootMarker) && !record.equals(bootTime))
             .map(SimulatedSideRecord::backUp)
             .toList();
     Runnable ofHistory = history.backUp();
@@ -82,6 +85,7 @@ public final class SimulatedKeyFolder {
     history.crash(powerLost);
     if (powerLost) {
       bootMarker.lose();
+      bootTime.lose();
     }
   }
 }

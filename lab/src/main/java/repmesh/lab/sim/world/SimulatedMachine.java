@@ -450,6 +450,12 @@ public final class SimulatedMachine {
     public long wallMillis() {
       return world.wallMillis() + skewMillis + clockErrorMillis;
     }
+
+    /** Only its differences within one boot matter. */
+    @Override
+    public OptionalLong sinceBootMillis() {
+      return OptionalLong.of(world.nowMillis());
+    }
   }
 
   private final class Wires implements HostileSockets {
