@@ -39,7 +39,7 @@ A store that overflowed with the dearest verdicts takes 16 to 128 slices. Among 
 
 ## What is left
 
-- A page that is no longer on the disk is passed over. So full memory and full or damaged disks, at the same nodes, can still lose a block. To wait for such a page would keep the mesh stale for 70 minutes after any page was given up.
+- A page that is no longer on the disk is [fetched again](bugs/evidence-fills.md) for each slice.
 - A recounted lift still counts the logs that lost verdicts as out of reach. Its block can stay, and then says `stale`.
 - Weights that rise after the recount do not begin another.
 

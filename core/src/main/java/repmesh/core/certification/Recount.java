@@ -17,7 +17,7 @@ import repmesh.core.sync.Freshness;
 import repmesh.core.table.Salt;
 
 /**
- * Finds the quorums that needed a verdict for which the evidence had no room. It tallies the saved
+ * Finds the quorums that needed a verdict for which the evidence had no room. It tallies the heard
  * pages again, for as large a slice of the prefixes at a time as fits in a small store, and gives
  * the evidence back the verdicts of those quorums.
  */
@@ -93,7 +93,7 @@ final class Recount implements EvidenceStore.Listener {
     if (store.isHalfFull() && width > 1) {
       beginSlice(firstHash, width / 2);
     } else if (log < evidence.weights().roster().rows().size()) {
-      readInto(store, untilMillis);
+      return readInto(store, untilMillis, nowMillis);
     } else if (!store.step(nowMillis, this)) {
       if (store.owedSinceMillis() != Long.MAX_VALUE) {
         return false;
@@ -125,11 +125,15 @@ final class Recount implements EvidenceStore.Listener {
     page = Long.MAX_VALUE;
   }
 
-  private void readInto(EvidenceStore store, long untilMillis) {
+  /** False while it waits for a page. That ends once no block that needs the page could last. */
+  private boolean readInto(EvidenceStore store, long untilMillis, long nowMillis) {
     int logs = evidence.weights().roster().rows().size();
     for (int bytes = 0; bytes < BYTES_PER_STEP && log < logs; bytes += BYTES_PER_READ) {
-      page = evidence.weights().of(log) == 0 ? 0 : gossip.savedPageUpTo(log, page);
-      Page read = page == 0 ? null : gossip.heardPage(log, page--);
+      page = evidence.weights().of(log) == 0 ? 0 : gossip.heardPageUpTo(log, page);
+      Page read = page == 0 ? null : gossip.heardOrRefetchedPage(log, page);
+      if (read == null && page > 0 && nowMillis < untilMillis + rules.spanMillis()) {
+        return false;
+      }
       if (read != null && read.stampMillis() < untilMillis && !read.header().isLegacy()) {
         bytes += read.content().length;
         List<Entry> entries = read.validEntries().stream().filter(this::isInSlice).toList();
@@ -137,11 +141,18 @@ final class Recount implements EvidenceStore.Listener {
           store.file(log, read.stampMillis(), entries);
         }
       }
-      if (page == 0 || (read != null && read.stampMillis() < evidence.keptFromMillis())) {
+      if (--page <= 0 || (read != null && isFirstThatCounts(read))) {
         log++;
         page = Long.MAX_VALUE;
       }
     }
+    return true;
+  }
+
+  private boolean isFirstThatCounts(Page read) {
+    return read.header().isLegacy()
+        || read.header().previousStampMillis()
+            < Math.max(evidence.keptFromMillis(), gossip.heardSinceMillis(log));
   }
 
   private boolean isInSlice(Entry entry) {

@@ -87,6 +87,7 @@ public final class Gossip {
   private final Patience patience = new Patience();
   private final Partners partners;
   private final Refill refill;
+  private final RefetchedPages refetched;
   private final Sweeps sweeps;
   private final GossipServer server;
   private final AwaitedPages awaited;
@@ -137,7 +138,9 @@ public final class Gossip {
     var holders = new LikelyHolders(peers, membership, routes, logs, random);
     awaited = new AwaitedPages(logs, membership, clock);
     var lost = new LostPagePoll(peers, membership, logs, awaited, patience, random);
-    refill = new Refill(peers, membership, holdings, intake, holders, lost, patience, random);
+    refetched = new RefetchedPages(peers, holdings, intake, holders, patience, random);
+    refill =
+        new Refill(peers, membership, holdings, intake, holders, lost, refetched, patience, random);
     sweeps = new Sweeps(peers, clock, holdings, intake, refill, partners, patience, random);
     server = new GossipServer(peers, clock, holdings);
     peers.on(MessageType.SWEEP, GossipMessage.Sweep::read, this::onSweep);
@@ -322,9 +325,22 @@ public final class Gossip {
     return cached != null ? cached : holdings.saved().get(reporter, number);
   }
 
-  /** The highest number of a saved page of the log that is at most that one, or 0. */
-  public long savedPageUpTo(int reporter, long number) {
-    return holdings.saved().floor(reporter, number);
+  /** The same, from its holders if need be. Null until it has come, so ask again. */
+  public @Nullable Page heardOrRefetchedPage(int reporter, long number) {
+    return refetched.get(reporter, number);
+  }
+
+  /** The highest number of a heard page that is at most that one, or 0 if its run has expired. */
+  public long heardPageUpTo(int reporter, long number) {
+    PageHeader end = logs.of(reporter).runs().endOfRunAtOrBelow(number);
+    return end.isLegacy() || end.stampMillis() < heardSinceMillis(reporter)
+        ? 0
+        : Math.min(number, end.number());
+  }
+
+  /** Earlier pages of the log do not count. */
+  public long heardSinceMillis(int reporter) {
+    return logs.sinceMillis(reporter);
   }
 
   /** The header of the last page of a log that this node has heard. */

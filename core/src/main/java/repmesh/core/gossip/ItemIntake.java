@@ -221,7 +221,7 @@ final class ItemIntake {
         : Fit.USELESS;
   }
 
-  private boolean isGenuine(int peer, SignedHead signed) {
+  boolean isGenuine(int peer, SignedHead signed) {
     peers.chargeSignatures(peer, 1);
     boolean isGenuine = signed.isGenuine(membership.directory(), signatures);
     // A lying sponsor can give one guest's number to another key at each node.

@@ -76,6 +76,7 @@ final class Refill {
   private final ItemIntake intake;
   private final LikelyHolders holders;
   private final LostPagePoll lost;
+  private final RefetchedPages refetched;
   private final Patience patience;
   private final RandomGenerator random;
 
@@ -110,6 +111,7 @@ final class Refill {
       ItemIntake intake,
       LikelyHolders holders,
       LostPagePoll lost,
+      RefetchedPages refetched,
       Patience patience,
       RandomGenerator random) {
     this.peers = peers;
@@ -119,6 +121,7 @@ final class Refill {
     this.intake = intake;
     this.holders = holders;
     this.lost = lost;
+    this.refetched = refetched;
     this.patience = patience;
     this.random = random;
     peers.on(MessageType.REFILL, GossipMessage.Refilled::read, this::onRefilled);
@@ -358,6 +361,7 @@ final class Refill {
     boolean isAnswer = question != null && question.nonce == refilled.nonce();
     intake.takeRefilled(peer, refilled.pages(), isAnswer || lost.awaits(peer, refilled));
     lost.answered(peer, refilled);
+    refetched.answered(peer, refilled);
     long bytes = refilled.pages().stream().mapToLong(GossipMessage.Refilled::bytesOf).sum();
     peers.window().answered(peer, refilled.nonce(), 1 + bytes);
     if (refilled.isFull()) {

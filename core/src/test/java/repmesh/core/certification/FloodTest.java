@@ -24,7 +24,6 @@ import repmesh.core.testing.Bursts;
 import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 /**
  * Evidence with less room than the roster states drops its oldest verdicts. It may cost time, but
@@ -78,7 +77,6 @@ class FloodTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"none", "restart", "disk"})
-  @KnownBug(value = "evidence-fills", cases = "disk")
   void aBlockWhoseFirstVerdictsWereDroppedComesBeforeAnyNodeIsFreshAgain(String faultOfAll) {
     story.say(Kind.ATTACK, TARGET, 0, 2);
     floodFrom(0, 2);
