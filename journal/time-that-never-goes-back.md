@@ -33,6 +33,15 @@ They do not, once a running seat votes with the time that it keeps and not with 
 It learns the time if over f seats in it kept running, or [keeps it by its machines' uptimes](bugs/restart-in-a-cut-drops-blocks.md), and otherwise not. By its own clocks it could be a year ahead, and take the mesh along when the cut heals.
 By its last certificate it would be behind, and liars could replay the heartbeats of that hour to make it fresh.
 
+## Two limits that stand
+
+`LookalikeTimesTest` plays each as two histories, which the nodes cannot tell apart. In one a block is seconds old, and in the other it ended an hour ago.
+
+| limit | cure that was proposed | why not |
+|---|---|---|
+| fast-clocks | Count a hold by running time, or wait for an operator | After every real outage, ended blocks would be enforced again for up to 70 minutes |
+| suspension-revives | Never enforce anew a block that this node has ended | A node that booted on a fast clock would then lack [live blocks](bugs/fast-clock-drops-blocks.md) while `fresh`. The block comes back, and says `stale` |
+
 ## What is left
 
 - A majority under W waits the full 10 s after an outage of all. The second core showed its blocks on a tentative time meanwhile.

@@ -44,10 +44,8 @@ final class SavedAttacks {
   }
 
   void clear() {
-    if (!attacks.isEmpty()) {
-      attacks.keySet().forEach(changed);
-      attacks.clear();
-    }
+    attacks.keySet().forEach(changed);
+    attacks.clear();
   }
 
   /** The evidence has shown this one again, and decides from here on. */
@@ -69,16 +67,16 @@ final class SavedAttacks {
   }
 
   private Stream<Consumer<ByteWriter>> toSave(Map<Prefix, Found> due) {
-    Stream<Map.Entry<Prefix, Found>> earlier =
-        attacks.entrySet().stream().filter(it -> !due.containsKey(it.getKey()));
+    var earlier = attacks.entrySet().stream().filter(it -> !due.containsKey(it.getKey()));
     return Stream.concat(earlier, due.entrySet().stream())
-        .map(it ->
-            out -> {
-              it.getKey().write(out);
-              out.number(it.getValue().origin().beganMillis());
-              out.number(it.getValue().origin().liftedMillis());
-              out.number(it.getValue().quorumMillis());
-              out.number(it.getValue().foundMillis());
-            });
+        .map(it -> out -> write(out, it.getKey(), it.getValue()));
+  }
+
+  private static void write(ByteWriter out, Prefix prefix, Found found) {
+    prefix.write(out);
+    out.number(found.origin().beganMillis());
+    out.number(found.origin().liftedMillis());
+    out.number(found.quorumMillis());
+    out.number(found.foundMillis());
   }
 }

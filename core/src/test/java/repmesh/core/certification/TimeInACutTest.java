@@ -119,6 +119,30 @@ class TimeInACutTest {
     story.await(Story::blocks);
   }
 
+  /** A snapshot with the memory keeps the boot, and puts the uptime back as a suspension does. */
+  @ParameterizedTest
+  @ValueSource(strings = {"reported", "unreported", "snapshot", "snapshot of the disks"})
+  void norDoesOneThatSleptOrWasPutBackWhileItsProcessWasDown(String how) {
+    story.mesh.cut(seat -> seat < 2);
+    List<TestNode> slept = story.mesh.nodes().subList(0, how.startsWith("snapshot") ? 1 : 2);
+    long millis = story.mesh.rules().lifeMillis() + 60_000;
+    for (TestNode node : slept) {
+      stop(node, how.endsWith("disks"));
+      node.suspend(millis, how.equals("reported"));
+      node.stepClock(how.startsWith("snapshot") ? -millis : 0);
+    }
+    story.mesh.run(millis);
+    slept.forEach(TestNode::start);
+    story.mesh.run(15_000);
+    story.say(Kind.ATTACK, TARGET, 0, 2);
+    story.mesh.run(1_000);
+    assertThat(Story.awaitsCertificate(story.mesh.node(1))).isEqualTo(how.equals("reported"));
+
+    story.mesh.heal();
+
+    story.await(Story::blocks);
+  }
+
   @Test
   void aNodeThatHearsAllButTheTimeOfOnlyOneSeatPoolsAndIsNotFresh() {
     TestNode node = story.mesh.node(0);
