@@ -1,9 +1,10 @@
 package repmesh.core.host;
 
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Bounds the large answers that a node has asked for, to what its link brings in half a second and
@@ -36,7 +37,8 @@ public final class AnswerWindow {
   private record Rate(long atMillis, double bytesPerMilli) {}
 
   private final Clock clock;
-  private final SequencedMap<Question, Asked> open = new LinkedHashMap<>();
+  private final Map<Question, Asked> open =
+      new TreeMap<>(Comparator.comparingLong(Question::id).thenComparingInt(Question::peer));
 
   /** Each is better than all later ones. */
   private final Deque<Rate> rates = new ArrayDeque<>();
@@ -74,11 +76,13 @@ public final class AnswerWindow {
             ? 0
             : Math.min(Timing.PROMISE_MILLIS, Math.round(2 * inFlightBytes(1) / bestRate()));
     lastAskedMillis = nowMillis;
-    open.putLast(
-        new Question(peer, id),
-        new Asked(nowMillis, receivedBytes, nowMillis + TARGET_MILLIS + busyMillis));
-    if (open.size() > MOST_REMEMBERED) {
-      open.pollFirstEntry();
+    if (open.size() == MOST_REMEMBERED) {
+      open.values().removeIf(it -> it.untilMillis <= nowMillis);
+    }
+    if (open.size() < MOST_REMEMBERED) {
+      open.put(
+          new Question(peer, id),
+          new Asked(nowMillis, receivedBytes, nowMillis + TARGET_MILLIS + busyMillis));
     }
     return busyMillis;
   }
