@@ -24,3 +24,5 @@ Routers do not say who began. A scanner that sends from port 443 makes every ans
 | 8, 20 | missed | missed | found | found |
 
 To escape a block, a scanner that all sensors see must be spared at over 70% of them. By arithmetic, among 3,000 that takes 17,000 well-placed hosts every two hours, or about 28,000 at random. A scanner that only 35% see must silence a seventh of those. Renting an address in the /24 of a popular service is far cheaper, and that is the price of the rule.
+
+`bench carrier-day --seed 2 --vantage TAP,NETFLOW,SAMPLED_1000` blocked no benign prefix, and no fewer attackers than before. None of its attackers shares a prefix with a service, so it does not show that price.
