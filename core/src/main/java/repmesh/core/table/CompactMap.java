@@ -233,7 +233,7 @@ public final class CompactMap<K extends Salted, V> extends AbstractMap<K, V> {
 
   /** It takes any number of slots. With powers of two, a key would cost up to 72 bytes for 30. */
   private static int homeOf(int hash, long[] slots) {
-    return (int) (Integer.toUnsignedLong(hash) * slots.length >>> Integer.SIZE);
+    return (int) ((Integer.toUnsignedLong(hash) * slots.length) >>> Integer.SIZE);
   }
 
   private static int after(int slot, long[] slots) {

@@ -147,11 +147,9 @@ class TimeInACutTest {
   void aNodeThatHearsAllButTheTimeOfOnlyOneSeatPoolsAndIsNotFresh() {
     TestNode node = story.mesh.node(0);
     story.mesh.filter((from, to, frame) ->
-        switch (MessageType.of(frame)) {
-          case ECHO -> to != 0 || from == 1;
-          case RELAYED_ECHO -> to != 0;
-          default -> true;
-        });
+        to != 0
+            || (MessageType.of(frame) != MessageType.RELAYED_ECHO
+                && (MessageType.of(frame) != MessageType.ECHO || from == 1)));
 
     node.stepClock(HOUR);
     story.mesh.run(Timing.PROMISE_MILLIS);
