@@ -45,12 +45,12 @@ class HashTablesTest {
           "its keys are salted numbers",
           """
           core.replication.PostQueue core.replication.RequestIndex
-          core.replication.FormerRequests sensor.detect.Recent
+          core.replication.FormerRequests sensor.detect.Recent sensor.detect.EndedBlocks
           """,
           "its keys are this process's own: names in the code, objects, positions and nonces",
           """
           core.host.Diagnostics core.replication.Acknowledgements
-          core.migration.OldMembers
+          core.host.AnswerWindow core.migration.OldMembers
           node.Node node.api.EventStreams node.api.Exposition node.api.MetricsRoute
           node.api.StaticRoutes node.enforce.device.Nftables node.http.Json node.http.Problem
           node.http.Server node.logbook.Logbook node.net.PendingHandshakes

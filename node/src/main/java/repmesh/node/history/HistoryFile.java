@@ -63,9 +63,8 @@ record HistoryFile(Path path, long startMillis) {
   }
 
   /** Adds all that happened before {@code untilMillis}, and returns how many bytes that took. */
-  long append(Iterable<HistoryRecord> records, long untilMillis) throws IOException {
+  long append(Iterator<HistoryRecord> rest, long untilMillis) throws IOException {
     long bytes = 0;
-    Iterator<HistoryRecord> rest = records.iterator();
     do {
       var some = new ArrayList<HistoryRecord>();
       while (some.size() < MAX_FRAME_RECORDS && rest.hasNext()) {

@@ -170,7 +170,7 @@ final class HistoryWriter {
     }
     triedMillis = nowMillis;
     if (open != null) {
-      roomBytes -= open.append(unwritten, nowMillis);
+      roomBytes -= open.append(unwritten.iterator(), nowMillis);
     }
     unwritten.clear();
     file =
@@ -193,7 +193,7 @@ final class HistoryWriter {
                 Stream.of(new Became(nowMillis, condition))));
     HistoryFile next = HistoryFile.create(folder, nowMillis, rules);
     try {
-      roomBytes = Math.max(LEAST_FILE_BYTES, (GROWTH - 1) * next.append(all::iterator, nowMillis));
+      roomBytes = Math.max(LEAST_FILE_BYTES, (GROWTH - 1) * next.append(all.iterator(), nowMillis));
     } catch (IOException e) {
       Files.deleteIfExists(next.path());
       throw e;

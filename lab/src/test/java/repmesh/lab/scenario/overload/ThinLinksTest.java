@@ -85,7 +85,7 @@ class ThinLinksTest {
       List<Entry> entries =
           Stream.generate(() ->
                   new Prefix(
-                      true, 0x2a0fL << 48 | random.nextLong(1L << 32), random.nextLong(), 128))
+                      true, (0x2a0fL << 48) | random.nextLong(1L << 32), random.nextLong(), 128))
               .map(prefix -> new Entry(Kind.ATTACK, prefix, Category.SCAN, 1))
               .limit(700)
               .toList();
