@@ -24,6 +24,7 @@ final class SyslogSenderTest {
   private long nowNanos;
 
   SyslogSenderTest() throws IOException {
+    far.setSoTimeout(30_000);
     sender = new SyslogSender(URI.create("tcp://127.0.0.1:" + far.getLocalPort()), () -> nowNanos);
     sender.send(
         "a", List.of(JsonNodeFactory.instance.objectNode().put("event", "allow").put("time", "-")));
