@@ -35,14 +35,30 @@ The last row was found only by a start on the old folder. With the first and thi
 
 **A full node finds no more quorums.** It would have to hold its watermark. Blocks are forgotten behind the certified progress, which needs the watermark, so the mesh would never recover.
 
-**Chosen: one heap, in which the evidence gives way.** Posts are refused by the blocks alone, so no flood of liars' verdicts counts. If blocks still grow, as by top-ups, the evidence shrinks and drops verdicts by the rule that it already had. With no verdicts left to top up, the growth ends.
+**Chosen: one heap, in which the evidence gives way.** Posts are refused by the blocks alone, so no flood of liars' verdicts counts. If blocks still grow, as by top-ups, the evidence shrinks and drops verdicts by the rule that it already had. With no verdicts left to top up, the growth ends, until the recount: see below.
 
 **Three steps, and not one limit.** With one, a flood that fills the room in five minutes would leave no new attacker blocked for the next 65. The last eighth is given out so slowly that it lasts.
 
+## Measured
+
+Real nodes with the heap of 1 GiB, on three crowded cores. One run each.
+
+| load | result |
+|---|---|
+| 7 nodes, 400,000 attackers as fast as they are taken | All taken. All nodes were `fresh` after a restart of all |
+| 7 nodes, 2 million attackers offered for 8 minutes, four times what is taken at full speed | 608,000 taken, the rest refused. No node exited, and all were `fresh` after each of two restarts of all |
+| 7 nodes started on an earlier version's folders with 1.15 million blocks | The six without an enforcer were `fresh` in 93 s, in 531 MB. The one with a list file ran out of memory. Its start is charged for since, and was not run again |
+| 3 nodes, life and hold 30 s, 300 new blocks, 200 renewals and 50 clears a second | 17%, 33% and 38% of the room after 6, 12 and 18 minutes, or 73, 119 and 134 MB |
+
+Ten times the load at which refusals begin was not run.
+
+**Age.** The growth in the last run ends when the history's floor begins to move: after 14 minutes there, and 73 by default. Until then ended blocks and all claims are kept, which is the likely cause of the 775 MiB that was still growing at minute 72 of a longer run. Only request keys and the ring of events grow further, to 20 and 26 MB. No run went beyond 73 minutes.
+
 ## What is left
 
+- **The recount ignores the budget.** It restores the verdicts of every quorum that was dropped, so top-ups beyond the heap only come a life later: `BlockMemoryTest.theRecountOfThoseBlocksFillsNoHeapEither`. A recount that pauses while blocks take two thirds of the heap was tried. Each node slices the prefixes by its own salt, so each stopped with other quorums, few could be certified, and the repeated claims filled the heap instead. A cure needs all nodes to stop at the same prefixes, or admission to count what liars could top up.
 - Claims stay in the heap for 73 minutes. They are counted, so 400,000 attackers that are renewed every minute would fill the default room. They could be served from the disk, which has them twice.
 - Liars can still pad each of their claims with 32 KiB, which is about 100 MB in 73 minutes.
 - The byte counts are constants. Nothing fails if a class grows.
 - An enforcer that takes `watch`, and long lists that are being read, are not counted.
-- A mesh whose evidence has given way on every node is `stale` until it has recounted, and that was not run to its end.
+- The API's five budgets for answers, of 96 MiB each, do not follow the heap.

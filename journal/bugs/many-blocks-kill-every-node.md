@@ -10,4 +10,4 @@
 
 **Test.** `BlockMemoryTest`, `PackedTimesTest`.
 
-**Cost.** Up to 40 seats, a flood is refused from about 520,000 blocks on, even on large machines, until the roster states more.
+**Cost.** Up to 40 seats, a flood is refused from about 520,000 blocks on, even on large machines, until the roster states more. Liars who top up over a million live verdicts [can still fill a heap](../heap-budget.md#what-is-left).

@@ -23,6 +23,7 @@ import repmesh.core.roster.Rules;
 import repmesh.core.testing.Bursts;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
+import repmesh.testing.KnownBug;
 
 class BlockMemoryTest {
   private static final Rules SHORT_RULES = new Rules(0.21, 20_000, 280_000);
@@ -89,30 +90,42 @@ class BlockMemoryTest {
     assertThat(isTaken(mesh, 0, Kind.ATTACK, Bursts.prefixes(accused, 2_000))).isTrue();
   }
 
-  /** The seat with the large heap refuses nothing, as a liar would not. */
   @Test
-  void aSeatThatTopsUpEveryHonestVerdictFillsNoHeap() {
-    long heapBytes = 12 << 20;
-    var story = new Story(6, 1);
+  void theEvidenceGivesWayToBlocksThatASeatTopsUp() {
+    TestMesh mesh = topUp(12 << 20, Rules.DEFAULT, 50_000, 20_000);
+
+    assertThat(mesh.node(0).core().decisions().blocks()).hasSizeGreaterThan(10_000);
+  }
+
+  @Test
+  @KnownBug("recount-overfills-heap")
+  void theRecountOfThoseBlocksFillsNoHeapEither() {
+    var _ = topUp(6 << 20, new Rules(0.21, 40_000, 140_000), 25_000, 120_000);
+  }
+
+  /**
+   * Five seats accuse too weakly to block. The sixth has a large heap, so it refuses nothing, as a
+   * liar would not. No other heap may fill while it tops them up, or for so long afterwards.
+   */
+  private static TestMesh topUp(long heapBytes, Rules rules, int count, long afterMillis) {
+    var story = new Story(6, 1, rules);
     TestMesh mesh = story.mesh;
     List<TestNode> honest = IntStream.range(0, 5).mapToObj(mesh::node).toList();
     honest.forEach(node -> node.haveHeap(heapBytes));
     story.restartAll(0);
     story.awaitReady();
-    List<Prefix> all = Bursts.prefixes(0, 50_000);
+    List<Prefix> all = Bursts.prefixes(0, count);
     for (int at = 0; at < all.size(); at += 1_000) {
       Bursts.post(mesh, Kind.ATTACK, 40, all.subList(at, at + 1_000), at / 1_000 % 5);
       mesh.run(200);
     }
-
     for (int at = 0; at < all.size(); at += 1_000) {
       var _ = isTaken(mesh, 5, Kind.ATTACK, all.subList(at, at + 1_000));
       mesh.run(200);
       assertThat(honest).allMatch(node -> takenBytes(node) < heapBytes);
     }
-    story.always(20_000, node -> !honest.contains(node) || takenBytes(node) < heapBytes);
-
-    assertThat(mesh.node(0).core().decisions().blocks()).hasSizeGreaterThan(10_000);
+    story.always(afterMillis, node -> !honest.contains(node) || takenBytes(node) < heapBytes);
+    return mesh;
   }
 
   @Test
