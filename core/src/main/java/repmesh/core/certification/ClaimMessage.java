@@ -81,7 +81,9 @@ public sealed interface ClaimMessage extends Message {
     public void write(ByteWriter out) {
       newest.write(out);
       out.number(afterMillis);
-      out.number(batchBytes);
+      if (batchBytes < Integer.MAX_VALUE) {
+        out.number(batchBytes);
+      }
     }
   }
 

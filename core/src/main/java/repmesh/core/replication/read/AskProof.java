@@ -34,6 +34,8 @@ record AskProof(long id, int log, Head anchor, Span span, int batchBytes) implem
     out.number(log);
     anchor.write(out);
     span.write(out);
-    out.number(batchBytes);
+    if (batchBytes < Prover.BATCH_BYTES) {
+      out.number(batchBytes);
+    }
   }
 }
