@@ -17,6 +17,8 @@
 **Cost.** While the archive fails, nothing is deleted and the vault grows. A log whose copy has failed is tried again at the next step of the expiry, which is 6 hours at most.
 Damage to a partial volume in an archive shows as a gap, and not as an error, since only a full volume's name says what it should hold.
 
+**The first fix had a hole,** which a third model found as it tried to break it. Pages that had come by repair could still be in the journal. While the copy ran, the journal was emptied into volumes before the one that was copied, and the deletion took those too: 220 of 1,520 acknowledged entries were at no node and in no archive. After the copy the log's first page is now looked up again.
+
 **The same mistake elsewhere.** The history of decisions deleted by the mesh's date, so a wrong date on most clocks lost it. It now asks `Expiry`, which counts only time that has run. The index of pages still goes by its files' dates, but follows from the pages.
 
-**Test.** `ExpiredPagesTest.withAnArchiveEveryPageThatGoesIsInIt` and the two after it; `HistoryFilesTest.aWrongDateInTheWholeMeshDeletesNothing`.
+**Test.** `ExpiredPagesTest.withAnArchiveEveryPageThatGoesIsInIt` and those after it, among them `earlierPagesThatLeaveTheJournalDuringACopyAreArchivedToo`; `HistoryFilesTest.aWrongDateInTheWholeMeshDeletesNothing`.

@@ -101,8 +101,10 @@ final class ExpiredPages {
     if (through == 0 || (later != null && !isBefore(later, order))) {
       return false;
     }
-    // A copy can take long.
-    if (!keeper.keep(volume, through) || orders.get().beforeMillis < order.beforeMillis) {
+    // A copy can take long, and meanwhile the journal or the spool may bring earlier volumes.
+    if (!keeper.keep(volume, through)
+        || orders.get().beforeMillis < order.beforeMillis
+        || !volume.equals(firstOf(log))) {
       return true;
     }
     volumes.markExpired(log, through);

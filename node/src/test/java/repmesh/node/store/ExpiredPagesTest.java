@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -175,6 +176,39 @@ class ExpiredPagesTest {
 
       assertKeeps(small, 30, 30);
       assertArchived(archive, 29);
+    }
+  }
+
+  @Test
+  void earlierPagesThatLeaveTheJournalDuringACopyAreArchivedToo(@TempDir Path archive)
+      throws IOException {
+    var duringCopy = new ArrayDeque<SmallDisk>();
+    var drive =
+        new Drive() {
+          @Override
+          void syncFolder(Path path) throws IOException {
+            SmallDisk small = path.startsWith(archive) ? duringCopy.poll() : null;
+            for (int turn = 0; small != null && turn < 3; turn++) {
+              small.disk.save("anything", new byte[1]);
+              small.sync();
+              small.disk.doChores(0);
+            }
+            super.syncFolder(path);
+          }
+        };
+    try (var small = withPages(folder, drive, 0)) {
+      LongStream.rangeClosed(9, 30).forEach(n -> small.disk.vault().put(LOG, n, page(n)));
+      small.settle();
+      small.disk.deleteOnlyWhatIsArchived();
+      LongStream.rangeClosed(1, 8).forEach(n -> small.disk.vault().put(LOG, n, page(n)));
+      small.sync();
+      duringCopy.add(small);
+
+      small.disk.expire(20_000, Map.of(LOG, 29L));
+      small.disk.archiveExpired(archive, known(archive));
+
+      assertKeeps(small, 20, 30);
+      assertArchived(archive, 19);
     }
   }
 
