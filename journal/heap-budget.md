@@ -48,6 +48,7 @@ Real nodes with the heap of 1 GiB, on three crowded cores. One run each.
 | 7 nodes, 400,000 attackers as fast as they are taken | All taken. All nodes were `fresh` after a restart of all |
 | 7 nodes, 2 million attackers offered for 8 minutes, four times what is taken at full speed | 608,000 taken, the rest refused. No node exited, and all were `fresh` after each of two restarts of all |
 | 7 nodes started on an earlier version's folders with 1.15 million blocks | The six without an enforcer were `fresh` in 93 s, in 531 MB. The one with a list file ran out of memory. Its start is charged for since, and was not run again |
+| 3 nodes, filled to 80% of the room with 557,000 blocks | 334 MB with no enforcer, 394 with a list file, and 506 with bouncers and a cap. That is 107 and 308 bytes a block, where 112 and 320 are charged. All were ready 64 s after a restart of all |
 | 3 nodes, life and hold 30 s, 300 new blocks, 200 renewals and 50 clears a second | 17%, 33% and 38% of the room after 6, 12 and 18 minutes, or 73, 119 and 134 MB |
 
 Ten times the load at which refusals begin was not run.
