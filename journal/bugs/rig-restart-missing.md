@@ -20,7 +20,7 @@
 
 The first of the last two names the same first two prefixes as CI did, at the same milliseconds, and the same one wrong list. Step 4 was planted, and is inferred for CI's run, of which only the report was kept.
 
-**Fix.** The rig's core hears a page that comes alone. With the page 1.5 s late, as above, no block is then missing.
+**Fix.** The rig's core hears a page that comes alone. The planted delay was not run again with the fix, so that the fix ends it is reasoned, and not shown.
 
 **Not done.** The rig still gives receipts without asking its core for marks, so its seats' ceilings need not cover what they acknowledge.
 
