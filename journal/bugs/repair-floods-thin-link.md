@@ -11,6 +11,8 @@
 **The same mistake elsewhere.** The refill asked six holders for 128 kB each, and `ClaimFetcher` for 512 kB every half second. Both now share the window, and may always have one question open, so repair yields to them.
 [An author's backlog](backlog-jams-thin-link.md) had a further cause.
 
+**The first fix let liars delay blocks.** Until a large answer had come, the refill took the link to be thin, and asked one holder at a time. So after a cut, three silent liars of 16 kept every certificate back for over 10 s, which `StalledCatchUpTest` showed. Like `ClaimFetcher`, the refill now yields only to a rate that was measured.
+
 **Options that lost.**
 
 - To bound the pages that are asked for: a page has 100 bytes to 30 kB.

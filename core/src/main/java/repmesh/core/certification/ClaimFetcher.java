@@ -172,7 +172,7 @@ final class ClaimFetcher {
   }
 
   private void ask(ClaimId id, long afterMillis, Stream<Integer> holders) {
-    if (askedFor.containsKey(id) || (!askedFor.isEmpty() && !hasRoom(1))) {
+    if (askedFor.containsKey(id) || (!askedFor.isEmpty() && !peers.window().hasRoomForUrgent(1))) {
       return;
     }
     List<Integer> known = holders.filter(seat -> seat != peers.self()).toList();
@@ -184,24 +184,13 @@ final class ClaimFetcher {
     choice = choice.isEmpty() ? others : choice;
     if (!choice.isEmpty()) {
       int seat = choice.get(random.nextInt(choice.size()));
-      askedFor.put(id, clock.uptimeMillis() + noteAsked(seat, id.hash().a()));
+      askedFor.put(id, clock.uptimeMillis() + peers.window().askedUrgently(seat, id.hash().a()));
       // By itself an old closing would bring back blocks that have since been lifted.
       if (known.isEmpty() && lastAskedMillis(seat) < clock.nowMillis() - Timing.SPREAD_MILLIS) {
         askForCertificates(seat);
       }
       peers.send(seat, new ClaimMessage.AskClaims(id, afterMillis, peers.window().batchBytes()));
     }
-  }
-
-  /** Blocks wait for these answers, and most are small. So it does not yield on a mere guess. */
-  private boolean hasRoom(int comingQuestions) {
-    return !peers.window().isMeasured() || peers.window().hasRoom(comingQuestions);
-  }
-
-  /** Returns how much longer to wait for the answer. */
-  private long noteAsked(int seat, long id) {
-    long busyMillis = peers.window().asked(seat, id);
-    return peers.window().isMeasured() ? busyMillis : 0;
   }
 
   private List<Integer> linkedSeats() {
@@ -248,7 +237,7 @@ final class ClaimFetcher {
                     CERTIFICATE_ASKS_PER_TICK);
     unasked.stream()
         .filter(seat -> !votes.stillNamedBy(seat).stream().allMatch(ballots::proves))
-        .limit(isBehind || !hasRoom(0) ? 0 : most)
+        .limit(isBehind || !peers.window().hasRoomForUrgent(0) ? 0 : most)
         .forEach(this::askForCertificates);
     // The others' tips move on, so this node is merely late. More answers would make it later.
     if (busyUntilMillis < chanceMillis && !unasked.isEmpty()) {
@@ -265,7 +254,7 @@ final class ClaimFetcher {
     firstAskMillis = isFirstAsk() ? clock.nowMillis() : firstAskMillis;
     lastAskMillis = clock.nowMillis();
     askedForCertificates.put(seat, lastAskMillis);
-    busyUntilMillis = lastAskMillis + noteAsked(seat, CERTIFICATES);
+    busyUntilMillis = lastAskMillis + peers.window().askedUrgently(seat, CERTIFICATES);
     peers.send(
         seat,
         new ClaimMessage.AskCertificates(history.tips().stream().limit(Vote.MAX_REFS).toList()));

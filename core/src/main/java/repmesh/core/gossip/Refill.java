@@ -335,14 +335,16 @@ final class Refill {
   private boolean linkHasRoom(int holder, Map<Integer, Question> fresh) {
     return holder == peers.self()
         || (questions.isEmpty() && fresh.isEmpty())
-        || peers.window().hasRoom(0);
+        || peers.window().hasRoomForUrgent(0);
   }
 
   /** Its time runs from when the link can have brought the answer. */
   private Question newQuestion(int holder) {
     long nonce = random.nextLong();
     long busyMillis =
-        holder == peers.self() || !peers.isUp(holder) ? 0 : peers.window().asked(holder, nonce);
+        holder == peers.self() || !peers.isUp(holder)
+            ? 0
+            : peers.window().askedUrgently(holder, nonce);
     return new Question(
         nonce, patience.nowMillis() + busyMillis, new ArrayList<>(), new ArrayList<>());
   }

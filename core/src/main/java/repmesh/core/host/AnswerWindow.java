@@ -112,6 +112,17 @@ public final class AnswerWindow {
     return isWide() || inFlightBytes(comingQuestions) < bytes();
   }
 
+  /** Blocks wait for such answers, and most are small. So they do not yield on a mere guess. */
+  public boolean hasRoomForUrgent(long comingQuestions) {
+    return !isMeasured() || hasRoom(comingQuestions);
+  }
+
+  /** As {@link #asked}, but on a guess it gives a silent peer no more time. */
+  public long askedUrgently(int peer, long id) {
+    long busyMillis = asked(peer, id);
+    return isMeasured() ? busyMillis : 0;
+  }
+
   /** The most that one answer should have. It is near what the window takes it to have. */
   public int batchBytes() {
     return isWide() ? MOST_BYTES : Math.clamp(2L * likelyBytes, LARGE_BYTES, bytes());
