@@ -127,7 +127,6 @@ final class ClosingScript {
     island.stream().skip(1).forEach(SimulatedMachine::start);
     late.start();
     change("a new key", () -> world.rotateKey(author).start());
-    // The other judges know of no lost frames, and want a connected node fresh in 20 s.
     world.timeline().runUntil(() -> late.core().isRosterHandedOver(), 12_000);
     lose(Set.of());
     settle();
@@ -233,10 +232,7 @@ final class ClosingScript {
   }
 
   private void lose(Set<MessageType> types) {
-    world
-        .members()
-        .forEach(
-            it -> it.intercept((_, frame) -> types.contains(MessageType.of(frame)) ? null : frame));
+    world.members().forEach(it -> it.lose(types));
   }
 
   private void settle() {

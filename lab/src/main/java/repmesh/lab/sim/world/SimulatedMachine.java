@@ -22,6 +22,7 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Signer;
 import repmesh.core.status.Condition;
+import repmesh.core.wire.MessageType;
 import repmesh.lab.adversary.HostileSockets;
 import repmesh.lab.adversary.LyingSeat;
 import repmesh.lab.adversary.Pact;
@@ -55,6 +56,7 @@ public final class SimulatedMachine {
   private @Nullable LyingSeat liar;
   private BiFunction<SimulatedMachine, byte[], byte @Nullable []> interception =
       (_, frame) -> frame;
+  private boolean losesPages;
   private int life;
   private int lateMillis;
   private long bytesPerSecond;
@@ -286,6 +288,17 @@ public final class SimulatedMachine {
   /** From now on, a frame that it sends to a machine is replaced by the result, or lost if null. */
   public void intercept(BiFunction<SimulatedMachine, byte[], byte @Nullable []> change) {
     interception = change;
+  }
+
+  /** From now on, the frames of those types that it sends are lost, and no others. */
+  public void lose(Set<MessageType> types) {
+    intercept((_, frame) -> types.contains(MessageType.of(frame)) ? null : frame);
+    losesPages = types.contains(MessageType.PROOF);
+  }
+
+  /** Whether the pages that it is asked for are lost on their way. */
+  public boolean losesPages() {
+    return losesPages;
   }
 
   /** Takes a frame as from that machine at once, whatever the network does. */
