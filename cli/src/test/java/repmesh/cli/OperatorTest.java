@@ -133,6 +133,17 @@ class OperatorTest {
   }
 
   @Test
+  void aForcedRosterThatIsFullySignedCanBeForcedAgain() {
+    run("roster force ./roster").succeeds();
+    run("roster sign ./roster --with ./e1.key").succeeds();
+    run("roster sign ./roster --with ./e2.key").succeeds();
+
+    run("roster force ./roster").succeeds();
+
+    assertThat(run("roster sign ./roster --with ./e1.key").succeeds().out()).contains("FORCED");
+  }
+
+  @Test
   void aRenewalAfterATheftLeavesOutTheThiefsOutcomes() throws IOException {
     var keys = new StringBuilder("roster policy ./roster --outcomes");
     for (String name : List.of("alice", "bob", "stolen")) {

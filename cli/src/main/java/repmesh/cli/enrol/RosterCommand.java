@@ -286,7 +286,8 @@ public final class RosterCommand {
         "Retire those seats, or give them new keys, first. Confirmed data that only they had is lost."
       })
   void force(@Mixin Target target) {
-    if (Forced.is(RosterFile.read(target.file).roster())) {
+    SignedRoster before = RosterFile.read(target.file);
+    if (Forced.is(before.roster()) && isShort(before)) {
       throw new ConfigException(target.file + " is forced already; sign it, and publish it");
     }
     change(target, Forced::of);

@@ -42,6 +42,7 @@ final class ClosingRows {
   private final Replication replication;
   private final Closers closers;
   private final BitSet oldSeats = new BitSet();
+  private final BitSet retiredBefore = new BitSet();
   private final StatedPages stated = new StatedPages();
 
   /** Lost seats alone may have acknowledged these. Later marks do not count, or none might end. */
@@ -59,6 +60,7 @@ final class ClosingRows {
     this.replication = replication;
     this.closers = closers;
     membership.inForce().seats().forEach(seat -> oldSeats.set(seat.number()));
+    membership.inForce().rows().forEach(key -> retiredBefore.set(key.number(), key.retired()));
     logs().forEach(log -> marksAtSeal.put((int) log, finality.mark(log).number()));
   }
 
@@ -249,7 +251,12 @@ final class ClosingRows {
       return false;
     }
     Row carried = finality.unsettledRow(log);
-    return carried == null ? oldSeats.get(key) : !(carried.isClosed() && isSplit(log));
+    return carried == null ? mayHaveWritten(key) : !(carried.isClosed() && isSplit(log));
+  }
+
+  /** A seat writes before it counts, and the lost seats may have had rosters that these missed. */
+  private boolean mayHaveWritten(int key) {
+    return !retiredBefore.get(key);
   }
 
   private boolean staysClosed(int log) {
@@ -263,7 +270,7 @@ final class ClosingRows {
     if (carried != null && carried.isClosed()) {
       return carried.closedBy();
     }
-    return isGivenUp(log) && oldSeats.get(membership.directory().get(log).sponsor())
+    return isGivenUp(log) && mayHaveWritten(membership.directory().get(log).sponsor())
         ? oldSeats
         : new BitSet();
   }

@@ -317,30 +317,38 @@ final class MarkPoll {
         .toList();
   }
 
+  /** An author that survives vouches too: it is one seat, and the others may have lagged. */
   private Stream<MarkReport> vouchers() {
-    IntList few = fewSurvivors();
+    IntList kept = survivors();
+    boolean onlyKept = areFew(kept);
     return reports.entrySet().stream()
         .filter(it ->
-            few == null
-                ? it.getKey() != log && sources.isSeat(it.getKey())
-                : few.contains((int) it.getKey()))
+            (kept != null && kept.contains((int) it.getKey()))
+                || (!onlyKept && it.getKey() != log && sources.isSeat(it.getKey())))
         .map(Map.Entry::getValue);
   }
 
   private int vouchersNeeded() {
-    IntList few = fewSurvivors();
-    return few == null ? new LogQuorums(seats.size()).toVouch() : few.size() / 2 + 1;
+    IntList kept = survivors();
+    return kept != null && areFew(kept) ? kept.size() / 2 + 1 : toVouch();
   }
 
-  /** The seats that a forced roster keeps, if those may be too few to vouch. Most then do. */
-  private @Nullable IntList fewSurvivors() {
+  /** Whether the survivors may be too few to vouch. Most of them then do. */
+  private boolean areFew(@Nullable IntList kept) {
+    return kept != null && kept.size() <= toVouch();
+  }
+
+  private int toVouch() {
+    return new LogQuorums(seats.size()).toVouch();
+  }
+
+  /** The seats that a forced roster keeps, or null if none waits for its closing. */
+  private @Nullable IntList survivors() {
     Seal seal = membership.openSeal();
     Closers closers = seal == null ? null : membership.closersFor(seal);
-    if (closers == null || closers.areOldSeats()) {
-      return null;
-    }
-    IntList kept = IntArrayList.toList(seats.intStream().filter(closers.roster()::isSeated));
-    return kept.size() > new LogQuorums(seats.size()).toVouch() ? null : kept;
+    return closers == null || closers.areOldSeats()
+        ? null
+        : IntArrayList.toList(seats.intStream().filter(closers.roster()::isSeated));
   }
 
   private void followTerm() {

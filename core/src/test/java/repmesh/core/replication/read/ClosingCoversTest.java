@@ -26,6 +26,7 @@ import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 /**
  * A closing covers every page that may have been acknowledged and that a survivor holds, and
@@ -209,6 +210,120 @@ class ClosingCoversTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"5, 3", "7, 5", "11, 7"})
+  void aLostSeatThatDidNotCountYetIsGivenUpLikeAnyOther(int seats, int lost) {
+    TestMesh mesh = TestMesh.ready(seats, 1);
+    long date = mesh.nowMillis() + 120 * MINUTE;
+    SignedRoster added =
+        TestMesh.sign(mesh.founders().roster().add(TestMesh.applicant(seats), date));
+    mesh.node(0).core().enrol(added, _ -> {});
+    mesh.awaitAll(MINUTE, it -> it.core().rosterInForce().version() == 2);
+    mesh.add(seats, added, null).start();
+    mesh.awaitAll(MINUTE, it -> it.core().unreadyReason() == null);
+    write(mesh, seats, 1, 2);
+    mesh.run(FINAL_MILLIS);
+    List<TestNode> survivors = mesh.nodes().subList(lost, seats);
+    survivors.forEach(TestNode::kill);
+    write(mesh, seats, 3, 5);
+    TestNode holder =
+        mesh.nodes().subList(0, lost).stream()
+            .filter(it -> synced(it, seats).contains(verdict(5)))
+            .findFirst()
+            .orElseThrow();
+    mesh.running().forEach(TestNode::kill);
+    survivors.forEach(TestNode::start);
+    Roster next = added.roster().retire("sensor-" + seats);
+    for (int seat = 0; seat < lost; seat++) {
+      next = next.rotate("sensor-" + seat, FakeSigner.numbered(seats + 1 + seat).key());
+    }
+    change(mesh, next, true, (_, _) -> {});
+    mesh.run(FINAL_MILLIS);
+    assertThat(readAt(mesh, _ -> true, seats, 100, false)).doesNotContain(entries(1, 2));
+
+    TestNode heir = mesh.node(seats + 1 + holder.number());
+    heir.kill();
+    var key = FakeSigner.numbered(seats + 1 + lost).key();
+    next = heir.roster().roster().rotate("sensor-" + holder.number(), key);
+    change(mesh, next, true, (node, _) -> node.data().restore(holder.data().backup()));
+    mesh.run(3 * FINAL_MILLIS);
+
+    assertThat(readAt(mesh, _ -> true, seats, 5, false)).containsOnly(entries(1, 5));
+  }
+
+  /** Over f survivors have the final heads only if a log's author counts among them. */
+  @ParameterizedTest
+  @CsvSource({"7, 4", "11, 7"})
+  void aSurvivorThatMissedArchivedPagesHoldsNoForcedRosterUp(int seats, int lost) {
+    TestMesh mesh = withALaggingSurvivor(seats, lost);
+
+    change(mesh, rotating(mesh.node(lost).roster().roster(), lost), true, (_, _) -> {});
+    mesh.run(2 * FINAL_MILLIS);
+
+    for (TestNode node : mesh.running()) {
+      assertThat(Reads.read(mesh, node.number(), lost, 6, 3, false)).isEqualTo(entries(6, 8));
+    }
+  }
+
+  @Test
+  @KnownBug("force-overrules-lone-survivor")
+  void aLoneSurvivorsLogDoesNotEndWhereALaggingOneLeftIt() {
+    TestMesh mesh = withALaggingSurvivor(7, 5);
+
+    change(mesh, rotating(mesh.node(5).roster().roster(), 5), true, (_, _) -> {});
+    mesh.run(2 * FINAL_MILLIS);
+
+    assertThat(readAt(mesh, _ -> true, 5, 100, false)).doesNotContain(entries(1, 1));
+  }
+
+  @Test
+  void aNewKeyForTheLaggingSurvivorLeavesTheOthersLogWhole() {
+    TestMesh mesh = withALaggingSurvivor(7, 5);
+    mesh.node(6).kill();
+    Roster next =
+        rotating(mesh.node(5).roster().roster(), 5)
+            .rotate("sensor-6", FakeSigner.numbered(12).key());
+
+    change(
+        mesh,
+        next,
+        true,
+        (node, former) -> {
+          if (former.number() == 6) {
+            node.takeOverMachineOf(former);
+          }
+        });
+    mesh.run(2 * FINAL_MILLIS);
+
+    for (TestNode node : mesh.running()) {
+      assertThat(Reads.read(mesh, node.number(), 5, 6, 3, false)).isEqualTo(entries(6, 8));
+    }
+  }
+
+  /** The last seat is down while the first survivor writes pages, and those are archived. */
+  private static TestMesh withALaggingSurvivor(int seats, int lost) {
+    TestMesh mesh = TestMesh.ready(seats, 1);
+    write(mesh, lost, 1, 1);
+    mesh.run(FINAL_MILLIS);
+    change(mesh, mesh.founders().roster().move("sensor-1", "here:7300"), false, (_, _) -> {});
+    mesh.run(FINAL_MILLIS);
+    mesh.node(seats - 1).kill();
+    write(mesh, lost, 2, 5);
+    mesh.run(FINAL_MILLIS);
+    for (TestNode node : mesh.running()) {
+      node.data().archive(lost, 4);
+      node.data().editSpool(List::clear);
+    }
+    write(mesh, lost, 6, 8);
+    mesh.run(FINAL_MILLIS);
+    mesh.nodes().subList(0, lost).forEach(TestNode::kill);
+    mesh.running().forEach(TestNode::kill);
+    mesh.run(MINUTE);
+    mesh.nodes().subList(lost, seats - 1).forEach(TestNode::start);
+    mesh.node(seats - 1).start();
+    return mesh;
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {7, 11, 20})
   void aForkThatSplitsTheSurvivorsHoldsNoForcedRosterUp(int seats) {
     TestMesh mesh = TestMesh.ready(seats, 1);
@@ -292,7 +407,11 @@ class ClosingCoversTest {
   }
 
   private static Roster rotating(TestMesh mesh, int firstSeats) {
-    Roster roster = mesh.founders().roster();
+    return rotating(mesh.founders().roster(), firstSeats);
+  }
+
+  private static Roster rotating(Roster before, int firstSeats) {
+    Roster roster = before;
     int seats = roster.seatCount();
     for (int seat = 0; seat < firstSeats; seat++) {
       roster = roster.rotate("sensor-" + seat, FakeSigner.numbered(seats + seat).key());
