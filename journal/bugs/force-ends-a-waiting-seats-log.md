@@ -11,3 +11,5 @@
 **Cost.** The log of such a key has no known end, even if the key never ran.
 
 **Test.** `ClosingCoversTest.aLostSeatThatDidNotCountYetIsGivenUpLikeAnyOther`.
+
+**Left: force-shortens-absent-guest.** A guest of a surviving seat keeps its key, so its row is an ordinary one. Seen once: while the guest was down its log read 200 with 1 of 4 entries, and with all 4 once it was back. No fix was tried.
