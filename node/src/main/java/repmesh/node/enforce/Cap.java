@@ -2,8 +2,11 @@ package repmesh.node.enforce;
 
 import static repmesh.node.crypto.NodeSalt.SALT;
 
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
@@ -11,6 +14,7 @@ import java.util.function.ToIntFunction;
 import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedMap;
+import repmesh.core.table.SaltedSet;
 
 /**
  * Goes down the ranking, and admits each prefix whose entries all fit. The state counts first, then
@@ -28,6 +32,7 @@ final class Cap {
   private final Map<Prefix, Candidate> candidates = new SaltedMap<>(SALT);
   private final TreeSet<Candidate> admitted = new TreeSet<>(STRONGEST_FIRST);
   private final TreeSet<Candidate> waiting = new TreeSet<>(STRONGEST_FIRST);
+  private final SequencedSet<Prefix> outweighed = new SaltedSet<>(SALT);
   private boolean isSettled;
   private long arrivals;
 
@@ -63,6 +68,7 @@ final class Cap {
     if (old != null) {
       unseat(old);
       waiting.remove(old);
+      outweighed.remove(prefix);
     }
   }
 
@@ -81,17 +87,31 @@ final class Cap {
       int needed = entries.lackedBy.applyAsInt(next.prefix);
       while (needed > room() && needed <= capacity && outranksAny(next)) {
         while (needed > room() && outranksAny(next)) {
-          unseat(admitted.last());
+          Candidate weakest = admitted.last();
+          unseat(weakest);
+          if (weakest.state == next.state) {
+            outweighed.add(weakest.prefix);
+          }
         }
         needed = entries.lackedBy.applyAsInt(next.prefix);
       }
       if (needed <= room()) {
         waiting.remove(next);
         admitted.add(next);
+        outweighed.remove(next.prefix);
         entries.onAdmission.accept(next.prefix, true);
       }
     }
     isSettled = true;
+  }
+
+  /** Some that were evicted for their support, which may have risen since it was weighed. */
+  List<Prefix> takeOutweighed(int most) {
+    var taken = new ArrayList<Prefix>();
+    while (taken.size() < most && !outweighed.isEmpty()) {
+      taken.add(outweighed.removeFirst());
+    }
+    return taken;
   }
 
   int leftOut() {

@@ -185,6 +185,11 @@ final class Selection {
     return cap == null ? 0 : cap.leftOut();
   }
 
+  List<Prefix> takeOutweighed(int most) {
+    settle();
+    return cap == null ? List.of() : cap.takeOutweighed(most);
+  }
+
   List<Prefix> candidates() {
     var all = new ArrayList<>(inherited.keySet());
     decided.keySet().stream().filter(prefix -> !inherited.containsKey(prefix)).forEach(all::add);

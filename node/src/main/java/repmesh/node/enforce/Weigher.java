@@ -16,7 +16,8 @@ import repmesh.core.table.SaltedSet;
 /**
  * Fetches the support by which a cap ranks prefixes: that of each new one, and that of all in turn
  * while some are left out. Only the core's thread knows it, so it asks little at a time and rests
- * in between.
+ * in between. One that has just been evicted goes first, or a burst would keep it out for a support
+ * that it had long ago.
  */
 final class Weigher {
   private static final int BATCH = 256;
@@ -64,7 +65,7 @@ final class Weigher {
       round.addAll(selection.candidates());
       nextRoundMillis = nowMillis + BETWEEN_ROUNDS_MILLIS;
     }
-    var batch = new ArrayList<Prefix>();
+    var batch = new ArrayList<>(selection.takeOutweighed(BATCH));
     while (batch.size() < BATCH && !(newcomers.isEmpty() && round.isEmpty())) {
       batch.add(newcomers.isEmpty() ? round.remove() : newcomers.removeFirst());
     }
