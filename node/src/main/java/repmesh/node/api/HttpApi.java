@@ -87,7 +87,7 @@ public final class HttpApi implements AutoCloseable {
 
   private HttpApi(Settings settings, Backing backing) throws IOException {
     core = new CoreCalls(backing.node(), backing.coreThread(), server);
-    surveyor = new Surveyor(core, backing.events());
+    surveyor = new Surveyor(core, backing.events(), backing.enforcement());
     streams = new EventStreams(backing.events(), server, answers);
     enforcers = new EnforcerRoutes(backing.enforcement(), server, otherLists);
     sensors = new SensorRoutes(backing.sensors(), core.ask(node -> node.status().self().key()));

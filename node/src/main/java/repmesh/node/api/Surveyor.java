@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.Status;
 import repmesh.core.decision.state.State;
 import repmesh.core.status.Condition;
+import repmesh.node.enforce.Enforcement;
 import repmesh.node.logbook.Logbook;
 import repmesh.node.monitor.Chronicle;
 import repmesh.node.monitor.History;
@@ -30,6 +31,7 @@ final class Surveyor {
 
   private final CoreCalls core;
   private final Events events;
+  private final Enforcement enforcement;
   private final History history = new History();
   private final Chronicle chronicle = new Chronicle(LOG);
   private CompletableFuture<Survey> latest = new CompletableFuture<>();
@@ -49,7 +51,8 @@ final class Surveyor {
   private record Glance(
       Roll roll, boolean hasDiskFailed, boolean hasWholeEvidence, @Nullable String unreadyReason) {}
 
-  Surveyor(CoreCalls core, Events events) {
+  Surveyor(CoreCalls core, Events events, Enforcement enforcement) {
+    this.enforcement = enforcement;
     this.core = core;
     this.events = events;
   }
@@ -113,8 +116,7 @@ final class Surveyor {
   CompletableFuture<Optional<String>> unreadyReason() {
     if (nextReadiness.isDone()) {
       nextReadiness =
-          core.resume(after(PROBE_GAP_MILLIS))
-              .thenCompose(_ -> core.ask(node -> Optional.ofNullable(node.unreadyReason())));
+          core.resume(after(PROBE_GAP_MILLIS)).thenCompose(_ -> core.ask(this::whyUnready));
     }
     return nextReadiness.applyToEither(
         core.resume(after(PROBE_PATIENCE_MILLIS)).thenApply(_ -> unreadyReason), reason -> reason);
@@ -122,6 +124,10 @@ final class Surveyor {
 
   private static CompletableFuture<Boolean> after(long millis) {
     return new CompletableFuture<Boolean>().completeOnTimeout(true, millis, TimeUnit.MILLISECONDS);
+  }
+
+  private Optional<String> whyUnready(Core node) {
+    return enforcement.unreadyReason().or(() -> Optional.ofNullable(node.unreadyReason()));
   }
 
   private Glance glance(Core node) {
@@ -134,7 +140,7 @@ final class Surveyor {
         node.meshMillis());
     outlierReasons = outliers.reasons();
     return new Glance(
-        roll, status.diskFailure() != null, node.hasWholeEvidence(), node.unreadyReason());
+        roll, status.diskFailure() != null, node.hasWholeEvidence(), whyUnready(node).orElse(null));
   }
 
   private void take(Glance glance) {

@@ -177,6 +177,15 @@ public final class Enforcement implements AutoCloseable {
         .toList();
   }
 
+  /** Why the node is not ready. A device that is only broken is retried, and is no reason. */
+  public Optional<String> unreadyReason() {
+    return enforcers.stream()
+        .filter(Enforcer::hasDied)
+        .map(dead ->
+            "its %s enforcer has stopped, and needs a restart of the node".formatted(dead.name()))
+        .findFirst();
+  }
+
   /** How many prefixes the device of that name is to limit. */
   public int limitedBy(String name) {
     Enforcer limiter = limiters.get(name);

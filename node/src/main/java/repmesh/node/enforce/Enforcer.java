@@ -14,6 +14,7 @@ import repmesh.node.config.Enforcing;
 import repmesh.node.crypto.NodeSalt;
 import repmesh.node.enforce.device.Device;
 import repmesh.node.enforce.device.Uptime;
+import repmesh.node.logbook.Logbook;
 
 /**
  * One enforcer and its thread. It starts from what the last run enforced, and takes nothing back
@@ -25,6 +26,8 @@ import repmesh.node.enforce.device.Uptime;
  * allows, its decisions wait. They also wait while it lacks a seat's address to spare.
  */
 final class Enforcer {
+  private static final Logbook LOG = Logbook.of(Enforcer.class);
+
   /** A burst goes to the device in batches, while a lone block goes at once. */
   private static final Duration BREATH = Duration.ofMillis(2);
 
@@ -35,6 +38,7 @@ final class Enforcer {
   static final long HUNG_MILLIS = 10_000;
 
   private static final long IDLE = Long.MAX_VALUE;
+  private static final String STOPPED = "it has stopped; restart the node";
 
   private final Enforcing.Plan plan;
   private final boolean limits;
@@ -102,9 +106,17 @@ final class Enforcer {
     return health(Uptime.millis());
   }
 
+  /** Unlike a broken device, this is not retried. */
+  boolean hasDied() {
+    return mailbox.isAbandoned();
+  }
+
   /** A thread that hangs cannot say so itself. */
   Health health(long nowMillis) {
     Health last = health;
+    if (hasDied()) {
+      return last.withProblem(STOPPED);
+    }
     return busySinceMillis < nowMillis - HUNG_MILLIS
         ? last.withProblem("it has hung for over 10 s; check its device")
         : last;
@@ -244,10 +256,13 @@ final class Enforcer {
       }
     } catch (InterruptedException _) {
       // The node is stopping.
+    } catch (RuntimeException | Error e) {
+      mailbox.abandon();
+      LOG.error("a bug: the " + name() + " enforcer has stopped; restart the node", e);
     } finally {
       reconciler.close();
       ledger.finish();
-      health = measure("it has stopped; restart the node");
+      health = health.withProblem(STOPPED);
       busySinceMillis = IDLE;
     }
   }

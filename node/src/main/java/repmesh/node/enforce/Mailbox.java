@@ -20,6 +20,7 @@ final class Mailbox {
   private List<Runnable> errands = new ArrayList<>();
   private @Nullable Allowlist allowlist;
   private boolean closed;
+  private volatile boolean isAbandoned;
 
   record Move(State from, State to) {}
 
@@ -31,6 +32,9 @@ final class Mailbox {
       boolean last) {}
 
   synchronized void changed(Prefix prefix, State from, State to) {
+    if (isAbandoned) {
+      return;
+    }
     moves.merge(
         prefix,
         new Move(from, to),
@@ -40,6 +44,9 @@ final class Mailbox {
 
   /** An errand is a rare event, or its sender awaits it before sending the next. */
   synchronized void send(Runnable errand) {
+    if (isAbandoned) {
+      return;
+    }
     errands.add(errand);
     notifyAll();
   }
@@ -53,6 +60,15 @@ final class Mailbox {
   synchronized void close() {
     closed = true;
     notifyAll();
+  }
+
+  /** Its reader has died, so it keeps no more mail. */
+  void abandon() {
+    isAbandoned = true;
+  }
+
+  boolean isAbandoned() {
+    return isAbandoned;
   }
 
   /** Takes all there is, after waiting up to so long if there is nothing. */

@@ -167,6 +167,28 @@ final class EnforcerTest {
   }
 
   @Test
+  void oneWhoseThreadHasDiedSaysSoAndOneWhoseDeviceIsBrokenLives() {
+    device.broken = true;
+    var plan = new Enforcing.Plan("test", false, Set.of(BLOCK), 1, new Enforcing.ToNftables(""));
+    var ledger = new DeviceLedger(folder.resolve("ledger"), folder.resolve("spare"));
+    var scales =
+        new Weigher.Scales(
+            Runnable::run,
+            _ -> {
+              throw new IllegalStateException("planted");
+            });
+    var enforcer = new Enforcer(plan, device, ledger, HOUR_MILLIS, scales);
+    started.add(enforcer);
+    enforcer.start();
+    soon(() -> assertThat(enforcer.health().problem()).contains("unplugged"));
+    assertThat(enforcer.hasDied()).isFalse();
+
+    enforcer.changed(A, NONE, BLOCK);
+    soon(() -> assertThat(enforcer.hasDied()).isTrue());
+    assertThat(enforcer.health().problem()).contains("restart the node");
+  }
+
+  @Test
   void onlyTheChosenStatesReachTheDevice() {
     Enforcer enforcer = start();
     enforcer.changed(A, NONE, WATCH);
