@@ -15,6 +15,7 @@ import repmesh.core.table.SaltedSet;
 /** How each prefix has ended up, banned or lifted, in the order of its last change. */
 final class BanLog {
   private static final int MOST_NEWS = 2_000;
+  private static final int MOST_AWAITED_LIFTS = 100_000;
   private static final double MOST_MILLIS_PER_RENEWAL = 50;
 
   /** Both are oldest first, and share no prefix. */
@@ -33,7 +34,7 @@ final class BanLog {
 
   private final long leaseMillis;
   private double renewAtMillis;
-  private long lastId;
+  private long forgottenChange;
   private long lastChange;
 
   /** For bouncers that take renewals. */
@@ -50,7 +51,7 @@ final class BanLog {
   void ban(Prefix prefix, long nowMillis) {
     if (!bans.containsKey(prefix)) {
       lifts.remove(prefix);
-      lease(announce(++lastId, prefix, nowMillis));
+      lease(announce(prefix, nowMillis));
     } else if (dueRenewals.add(prefix) && dueRenewals.size() == 1) {
       renewAtMillis = nowMillis;
     }
@@ -65,21 +66,27 @@ final class BanLog {
   void renewSome(long roundMillis, long nowMillis) {
     while (!dueRenewals.isEmpty() && renewAtMillis <= nowMillis) {
       Ban old = Objects.requireNonNull(bans.get(dueRenewals.removeFirst()));
-      lease(new Ban(old.id(), old.prefix(), nowMillis, ++lastChange, old.firstChange()));
+      lease(new Ban(old.prefix(), nowMillis, ++lastChange, old.firstChange()));
       renewAtMillis += Math.min(MOST_MILLIS_PER_RENEWAL, (double) roundMillis / bans.size());
     }
   }
 
   void lift(Prefix prefix, long nowMillis) {
-    Ban old = bans.remove(prefix);
+    bans.remove(prefix);
     dueRenewals.remove(prefix);
-    lifts.putAndMoveToLast(prefix, announce(old == null ? ++lastId : old.id(), prefix, nowMillis));
+    lifts.putAndMoveToLast(prefix, announce(prefix, nowMillis));
   }
 
-  void forgetLifts(long beforeMillis, int most) {
-    while (!lifts.isEmpty()
-        && (lifts.size() > most || lifts.firstEntry().getValue().changedMillis() < beforeMillis)) {
+  /** Some bouncers let no ban run out, so an old lift stays until all have heard it, if it fits. */
+  void forgetLifts(long beforeMillis, long heardByAll, int most) {
+    while (!lifts.isEmpty()) {
+      Ban oldest = lifts.firstEntry().getValue();
+      boolean isAwaited = oldest.change() > heardByAll && lifts.size() <= MOST_AWAITED_LIFTS;
+      if (lifts.size() <= most && (oldest.changedMillis() >= beforeMillis || isAwaited)) {
+        break;
+      }
       lifts.pollFirstEntry();
+      forgottenChange = oldest.change();
     }
     while (!leases.isEmpty()
         && (leases.size() > most || leases.getFirst().changedMillis() < beforeMillis)) {
@@ -93,6 +100,11 @@ final class BanLog {
         .takeWhile(old -> old.changedMillis() + leaseMillis <= toMillis)
         .filter(old -> old.changedMillis() + leaseMillis >= fromMillis)
         .flatMap(old -> Stream.ofNullable(bans.get(old.prefix())));
+  }
+
+  /** That of the newest lift that it no longer has. */
+  long forgottenChange() {
+    return forgottenChange;
   }
 
   long lastChange() {
@@ -143,9 +155,9 @@ final class BanLog {
     }
   }
 
-  private Ban announce(long id, Prefix prefix, long nowMillis) {
+  private Ban announce(Prefix prefix, long nowMillis) {
     lastChange++;
-    var made = new Ban(id, prefix, nowMillis, lastChange, lastChange);
+    var made = new Ban(prefix, nowMillis, lastChange, lastChange);
     news.addFirst(made);
     if (news.size() > MOST_NEWS) {
       news.removeLast();

@@ -94,13 +94,35 @@ final class BouncerPosition {
   private long polledMillis;
   private long pollingMillis;
 
-  BouncerPosition(Bouncers.Client client, Replicas replicas, BouncerStarts starts) {
+  /** It needs no lift up to this change that is older than a lease. No start takes it back. */
+  private long settledChange;
+
+  private long answeredChange;
+  private boolean hasMissedLifts;
+
+  BouncerPosition(
+      Bouncers.Client client, Replicas replicas, BouncerStarts starts, long firstChange) {
+    this.settledChange = firstChange;
+    this.answeredChange = firstChange;
     this.replicas = replicas;
     this.starts = starts;
     this.client = client;
   }
 
-  Bouncers.Poll answer(BanLog log, long connection, boolean startup, long nowMillis) {
+  long settledChange() {
+    return settledChange;
+  }
+
+  /** Whether lifts were forgotten while it was away, and it has not started since. */
+  boolean hasMissedLifts() {
+    return hasMissedLifts;
+  }
+
+  /** What was lifted before {@code lapsedMillis} has run out at a bouncer that heeds durations. */
+  Bouncers.Poll answer(
+      BanLog log, long connection, boolean startup, long lapsedMillis, long nowMillis) {
+    hasMissedLifts = !startup && (hasMissedLifts || log.forgottenChange() > answeredChange);
+    answeredChange = log.lastChange();
     boolean isShared = replicas == Replicas.CERTAIN;
     boolean wasAlone = isAlone();
     if (startup) {
@@ -144,6 +166,8 @@ final class BouncerPosition {
                 || reminders.stream().anyMatch(span -> span.has(ban.firstChange()));
     Predicate<Ban> isOwed = isNews.or(ban -> ban.change() > owedAfter);
     var told = new ArrayList<>(log.liftsAfter(after));
+    told.removeIf(lift -> lift.changedMillis() < lapsedMillis && lift.change() <= settledChange);
+    settledChange = Math.max(settledChange, heard);
     if (startup && client.ignoresRenewals()) {
       // Its set outlives it. The newest lifts may have been on their way as it died.
       told.subList(0, Math.max(0, told.size() - LIFTS_AT_A_START))

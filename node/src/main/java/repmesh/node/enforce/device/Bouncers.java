@@ -1,6 +1,7 @@
 package repmesh.node.enforce.device;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static repmesh.node.crypto.NodeSalt.SALT;
 
 import java.security.MessageDigest;
 import java.util.Collection;
@@ -14,6 +15,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.table.SaltedSet;
 import repmesh.node.config.Enforcing;
 import repmesh.node.enforce.device.BouncerPosition.Replicas;
 
@@ -59,6 +61,18 @@ public final class Bouncers implements Device {
 
   private long undeclaredMillis;
 
+  /** The last poll of a bouncer that has missed lifts, and of one that skips IPv6 ranges. */
+  private @Nullable Visit behind;
+
+  private @Nullable Visit withoutIpv6;
+  private final SaltedSet<Prefix> ipv6Ranges = new SaltedSet<>(SALT);
+
+  private record Visit(Client client, long millis) {
+    boolean isRecent(long nowMillis) {
+      return nowMillis - millis <= SILENCE_MILLIS;
+    }
+  }
+
   /**
    * One bouncer. Replicas share a key, so its address and its product count too.
    *
@@ -73,6 +87,11 @@ public final class Bouncers implements Device {
     /** It empties its sets as it starts. */
     boolean startsEmpty() {
       return product.equals(FIREWALL) && takesRanges;
+    }
+
+    /** In stream mode it looks an IPv6 client up only by its address. No request shows that. */
+    boolean skipsIpv6Ranges() {
+      return product.equals("nodejs-cs-bouncer") && takesRanges;
     }
 
     /** In nftables mode it skips what is in its set. It deletes before it adds. */
@@ -152,7 +171,17 @@ public final class Bouncers implements Device {
     heardMillis = nowMillis;
     BanLog log = client.takesRanges() ? ranges : expandFor(client, nowMillis);
     renewSome(nowMillis);
-    return positionOf(client).answer(log, connection, startup, nowMillis);
+    BouncerPosition position = positionOf(client);
+    Poll poll = position.answer(log, connection, startup, lapsedAt(nowMillis), nowMillis);
+    if (position.hasMissedLifts()) {
+      behind = new Visit(client, nowMillis);
+    } else if (behind != null && behind.client().equals(client)) {
+      behind = null;
+    }
+    if (client.skipsIpv6Ranges()) {
+      withoutIpv6 = new Visit(client, nowMillis);
+    }
+    return poll;
   }
 
   /** The answer was refused or cut short, so the bouncer has yet to hear all of it. */
@@ -214,13 +243,12 @@ public final class Bouncers implements Device {
     return false;
   }
 
-  /** A bouncer that has not heard of a lift within a lease has let the ban lapse. */
   @Override
   public synchronized long tend(long nowMillis) {
-    long lapsedMillis = nowMillis - leaseMillis - BouncerPosition.SHARED_REPEAT_MILLIS;
-    ranges.forgetLifts(lapsedMillis, MOST_LIFTS);
+    long lapsedMillis = lapsedAt(nowMillis);
+    ranges.forgetLifts(lapsedMillis, heardByAll(true), MOST_LIFTS);
     if (expanded != null) {
-      expanded.bans().log().forgetLifts(lapsedMillis, MOST_LIFTS);
+      expanded.bans().log().forgetLifts(lapsedMillis, heardByAll(false), MOST_LIFTS);
       expanded.bans().fill(nowMillis);
     }
     renewSome(nowMillis);
@@ -234,6 +262,18 @@ public final class Bouncers implements Device {
     }
     if (undeclared != null && nowMillis - undeclaredMillis <= SILENCE_MILLIS) {
       return refusalOf(undeclared);
+    }
+    if (!limits && behind != null && behind.isRecent(nowMillis)) {
+      return "%s at %s was away for too long to hear of all lifts; restart it, or it may keep those bans"
+          .formatted(behind.client().product(), behind.client().address());
+    }
+    if (withoutIpv6 != null && withoutIpv6.isRecent(nowMillis) && !ipv6Ranges.isEmpty()) {
+      return "%s at %s takes no IPv6 range, and lacks %,d, such as %s; put it in live mode"
+          .formatted(
+              withoutIpv6.client().product(),
+              withoutIpv6.client().address(),
+              ipv6Ranges.size(),
+              ipv6Ranges.first());
     }
     if (expanded == null || nowMillis - expanded.askedMillis() > SILENCE_MILLIS) {
       return null;
@@ -253,6 +293,18 @@ public final class Bouncers implements Device {
 
   @Override
   public void close() {}
+
+  private long lapsedAt(long nowMillis) {
+    return nowMillis - leaseMillis - BouncerPosition.SHARED_REPEAT_MILLIS;
+  }
+
+  private long heardByAll(boolean takeRanges) {
+    return positions.entrySet().stream()
+        .filter(one -> one.getKey().takesRanges() == takeRanges)
+        .mapToLong(one -> one.getValue().settledChange())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
 
   private Replicas replicasOf(Client client) {
     String key = target.allKeys().stream().skip(client.key()).findFirst().orElse("");
@@ -288,9 +340,10 @@ public final class Bouncers implements Device {
   }
 
   private BouncerPosition positionOf(Client client) {
+    BanLog log = client.takesRanges() || expanded == null ? ranges : expanded.bans().log();
     BouncerPosition position =
         positions.computeIfAbsent(
-            client, _ -> new BouncerPosition(client, replicasOf(client), starts));
+            client, _ -> new BouncerPosition(client, replicasOf(client), starts, log.lastChange()));
     if (positions.size() > MOST_POSITIONS) {
       positions.pollFirstEntry();
     }
@@ -309,6 +362,9 @@ public final class Bouncers implements Device {
 
   private void ban(Prefix prefix, long nowMillis) {
     ranges.ban(prefix, nowMillis);
+    if (prefix.v6() && !Addresses.isSingle(prefix)) {
+      ipv6Ranges.add(prefix);
+    }
     if (expanded != null) {
       expanded.bans().ban(prefix, nowMillis);
     }
@@ -316,6 +372,7 @@ public final class Bouncers implements Device {
 
   private void lift(Prefix prefix, long nowMillis) {
     ranges.lift(prefix, nowMillis);
+    ipv6Ranges.remove(prefix);
     if (expanded != null) {
       expanded.bans().lift(prefix, nowMillis);
     }

@@ -126,7 +126,7 @@ final class RangeExpansion {
     addressesOf(range)
         .filter(address -> !addresses.isBanned(address) || !isExpanded(address))
         .forEach(address -> addresses.lift(address, nowMillis));
-    addresses.forgetLifts(Long.MIN_VALUE, 3 * MOST_ADDRESSES + ranges.liftCount());
+    addresses.forgetLifts(Long.MIN_VALUE, 0, 3 * MOST_ADDRESSES + ranges.liftCount());
   }
 
   private boolean isExpanded(Prefix address) {

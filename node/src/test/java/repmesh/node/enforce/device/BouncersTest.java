@@ -15,6 +15,7 @@ import repmesh.node.config.Enforcing;
 
 final class BouncersTest {
   private static final long CONNECTION = 1;
+  private static final long DAY_MILLIS = 86_400_000;
   private static final Prefix A = Prefix.parse("10.0.1.0/24");
   private static final Prefix B = Prefix.parse("2001:db8::7/128");
 
@@ -208,6 +209,65 @@ final class BouncersTest {
 
     assertThat(bouncers.poll(NO_RANGES, CONNECTION, false, 1_000).added().getLast().value())
         .isEqualTo("10.0.1.255");
+  }
+
+  @Test
+  void aLiftHasTheIdOfItsBanAfterARestart() {
+    List<Prefix> all = List.of(A, B, Prefix.parse("10.0.1.0/25"), Prefix.parse("10.0.1.0/32"));
+    bouncers.change(all, List.of(), 0);
+    List<Long> ids =
+        bouncers.poll(FIRST, CONNECTION, true, 0).added().stream().map(Ban::id).toList();
+
+    Bouncers restarted = lone();
+    restarted.change(List.of(), all.reversed(), 0);
+    assertThat(restarted.poll(FIRST, CONNECTION, false, 0).deleted())
+        .map(Ban::id)
+        .isEqualTo(ids.reversed())
+        .doesNotHaveDuplicates()
+        .allMatch(id -> id > 0 && id <= Integer.MAX_VALUE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLiftWaitsForABouncerThatIsAwayForLongerThanALease(boolean takesRanges) {
+    Bouncers.Client away = takesRanges ? FIRST : NO_RANGES;
+    bouncers.change(List.of(B), List.of(), 0);
+    bouncers.poll(away, CONNECTION, true, 0);
+    bouncers.change(List.of(), List.of(B), 1_000);
+    bouncers.tend(DAY_MILLIS);
+
+    assertThat(bouncers.poll(SECOND, CONNECTION, true, DAY_MILLIS).deleted()).isEmpty();
+    assertThat(bouncers.poll(away, CONNECTION, false, DAY_MILLIS).deleted())
+        .map(Ban::prefix)
+        .containsExactly(B);
+    assertThat(bouncers.complaint(DAY_MILLIS)).isNull();
+  }
+
+  @Test
+  void oneThatHasMissedMoreLiftsThanAreKeptIsNamedUntilItRestarts() {
+    bouncers.poll(FIRST, CONNECTION, true, 0);
+    bouncers.change(List.of(), networks(100_001), 1_000);
+    bouncers.tend(DAY_MILLIS);
+
+    assertThat(bouncers.poll(FIRST, CONNECTION, false, DAY_MILLIS).deleted().size())
+        .isEqualTo(100_000);
+    bouncers.poll(FIRST, CONNECTION, false, DAY_MILLIS + 1_000);
+    assertThat(bouncers.complaint(DAY_MILLIS + 1_000)).contains("nginx at 192.0.2.1", "restart");
+    bouncers.poll(FIRST, CONNECTION, true, DAY_MILLIS + 2_000);
+    assertThat(bouncers.complaint(DAY_MILLIS + 2_000)).isNull();
+  }
+
+  @Test
+  void anIpv6RangeThatABouncerSkipsIsNamed() {
+    Prefix wide = Prefix.parse("2001:db8::/48");
+    bouncers.change(List.of(A, B), List.of(), 0);
+    bouncers.poll(
+        new Bouncers.Client(0, "192.0.2.4", "nodejs-cs-bouncer", true), CONNECTION, true, 0);
+    assertThat(bouncers.complaint(0)).isNull();
+    bouncers.change(List.of(wide), List.of(), 1_000);
+    assertThat(bouncers.complaint(1_000)).contains("192.0.2.4", wide.toString(), "live mode");
+    bouncers.change(List.of(), List.of(wide), 2_000);
+    assertThat(bouncers.complaint(2_000)).isNull();
   }
 
   private static Bouncers lone() {
