@@ -19,12 +19,14 @@ import repmesh.core.decision.state.Block;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedMap;
 import repmesh.node.crypto.NodeSalt;
+import repmesh.node.logbook.Logbook;
 
 /**
  * The blocks in the order in which they last changed, so that a client can ask for what is new. It
  * is brought up to date only when a client asks. For one thread.
  */
 public final class IndicatorTable {
+  private static final Logbook LOG = Logbook.of(IndicatorTable.class);
   private static final long ENDED_MICROS = TimeUnit.DAYS.toMicros(2);
   private static final int MOST_ENDED = 500_000;
 
@@ -33,18 +35,27 @@ public final class IndicatorTable {
   private final Deque<Indicator> ended = new ArrayDeque<>();
   private final Map<Prefix, Live> live = new SaltedMap<>(NodeSalt.SALT);
   private final Set<UUID> endedIds = new TreeSet<>();
+  private final int mostEnded;
+  private int mostLive;
   private int walk;
+  private long walkMillis;
   private long lastMicros;
 
   private record Live(Indicator indicator, int walk) {}
 
   public IndicatorTable(Hash mesh) {
+    this(mesh, MOST_ENDED);
+  }
+
+  IndicatorTable(Hash mesh, int mostEnded) {
     this.mesh = mesh;
+    this.mostEnded = mostEnded;
   }
 
   /** Starts a walk over all the blocks. One that is given up ends nothing. */
   public void beginWalk(long nowMillis) {
     walk++;
+    walkMillis = nowMillis;
     lastMicros = Math.max(lastMicros, 1_000 * nowMillis);
   }
 
@@ -69,17 +80,36 @@ public final class IndicatorTable {
 
   /** Ends what the walk did not see. */
   public void endWalk() {
+    mostLive = Math.max(mostLive, live.size());
     for (Live gone : live.values().stream().filter(it -> it.walk != walk).toList()) {
       live.remove(gone.indicator.block().prefix());
       end(gone.indicator);
     }
-    while (!ended.isEmpty()
-        && (ended.size() > MOST_ENDED
-            || ended.element().addedMicros() < lastMicros - ENDED_MICROS)) {
+    int early = 0;
+    while (!ended.isEmpty() && mayForget(ended.element())) {
       Indicator old = ended.remove();
       byAdded.remove(old.addedMicros());
       endedIds.remove(old.id());
+      early += isValid(old) ? 1 : 0;
     }
+    if (early > 0) {
+      LOG.warn(
+          "TAXII has no room for {} older revocations; a client that has not fetched them keeps"
+              + " those blocks until their valid_until, unless it starts afresh",
+          early);
+    }
+  }
+
+  /** All blocks may end at once, so there is room for that on top of the usual. */
+  private boolean mayForget(Indicator revoked) {
+    return isValid(revoked)
+        ? ended.size() > mostEnded + mostLive
+        : ended.size() > mostEnded || revoked.addedMicros() < lastMicros - ENDED_MICROS;
+  }
+
+  /** Whether a client that misses its revocation would still block. */
+  private boolean isValid(Indicator revoked) {
+    return revoked.block().untilMillis() > walkMillis;
   }
 
   /** A view, oldest first. */
@@ -103,6 +133,7 @@ public final class IndicatorTable {
     if (indicator.hasEnded()) {
       ended.add(indicator);
       endedIds.add(indicator.id());
+      mostLive = Math.max(mostLive, ended.size() - mostEnded);
     } else {
       live.put(prefix, new Live(indicator, walk));
     }

@@ -10,6 +10,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import repmesh.core.bytes.Hash;
@@ -62,6 +63,24 @@ final class IndicatorTableTest {
     restart(path);
     assertThat(table.after(0)).containsExactlyElementsOf(published);
     assertThat(news(BLOCK)).singleElement().matches(it -> !it.id().equals(id));
+  }
+
+  @Test
+  void allBlocksMayEndAtOnceAndTheirRevocationsStayBounded() {
+    table = new IndicatorTable(Hash.NONE, 10);
+    Block[] blocks =
+        IntStream.range(0, 50)
+            .mapToObj(i -> new Block(Prefix.v4(i << 8, 24), 1_000, 9_000))
+            .toArray(Block[]::new);
+    for (int i = 0; i < 3; i++) {
+      news(blocks);
+      assertThat(news()).hasSize(50).allMatch(Indicator::hasEnded);
+    }
+    assertThat(table.size()).isEqualTo(60);
+
+    table.beginWalk(9_000);
+    table.endWalk();
+    assertThat(table.size()).isEqualTo(10);
   }
 
   @Test
