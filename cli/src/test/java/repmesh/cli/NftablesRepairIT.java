@@ -41,6 +41,41 @@ class NftablesRepairIT {
   }
 
   @Test
+  void aBridgeThatIsAddedLaterPassesNoBlockedPacket() throws IOException {
+    try (var outside = new Outside(ATTACKER, PARTNER);
+        var edge = new Edge("enforce.nftables.mode=enforce")) {
+      edge.block("198.51.100.0/24");
+      outside.awaitDropped(ATTACKER);
+
+      // With another address on the port, the bridge sends the packets on.
+      Namespace.shell(
+          """
+          sh -c 'for f in /proc/sys/net/bridge/bridge-nf-call-*; do echo 0 > $f; done' || true
+          ip link add br0 up type bridge
+          ip link add lan up master br0 type veth peer name inside
+          ip link set inside up
+          ip link set wan address 02:00:00:00:00:09
+          ip link set wan master br0
+          """);
+      Mesh.within(Mesh.PROMISED).until(() -> ruleset().contains("device \"wan\""));
+      Namespace.shell(
+          "nft 'add table netdev seen; add set netdev seen s { type ipv4_addr; flags dynamic; };"
+              + " add chain netdev seen c { type filter hook ingress device inside priority 0; };"
+              + " add rule netdev seen c add @s { ip saddr }'");
+      for (int round = 0; round < 3; round++) {
+        Mesh.within(Mesh.PROMISED)
+            .until(() -> Namespace.shell("nft list set netdev seen s").contains(PARTNER));
+        assertThat(Namespace.shell("nft list set netdev seen s")).doesNotContain(ATTACKER);
+        Namespace.shell("nft delete element netdev seen s { %s }".formatted(PARTNER));
+      }
+
+      Namespace.shell("nft delete table netdev seen; ip link delete lan");
+      Mesh.within(Mesh.PROMISED).until(() -> !ruleset().contains("ingress_2"));
+      assertThat(ruleset()).contains("device \"wan\"", "198.51.100.0 ");
+    }
+  }
+
+  @Test
   void soIsATableThatIsMadeDormantOrARuleThatIsReplaced() throws IOException {
     try (var outside = new Outside(ATTACKER);
         var edge = new Edge("enforce.nftables.mode=enforce")) {

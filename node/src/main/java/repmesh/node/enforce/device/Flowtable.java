@@ -64,9 +64,12 @@ record Flowtable(String name, int priority, List<String> devices, boolean inHard
   }
 
   /** A device's name goes into a script for nft. */
+  static boolean isPlain(String device) {
+    return device.matches("[\\w.@-]+");
+  }
+
   private boolean canBePreceded() {
-    return priority > Integer.MIN_VALUE
-        && devices.stream().allMatch(one -> one.matches("[\\w.@-]+"));
+    return priority > Integer.MIN_VALUE && devices.stream().allMatch(Flowtable::isPlain);
   }
 
   static String text(ByteBuffer zeroEnded) {

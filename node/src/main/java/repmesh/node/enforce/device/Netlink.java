@@ -19,8 +19,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * A socket to the kernel's netfilter, which Java has no class for. The kernel does the work within
- * the call that sends, so whatever it has to say is there at once.
+ * A socket to the kernel's netfilter or routing, which Java has no class for. The kernel does the
+ * work within the call that sends, so whatever it has to say is there at once.
  */
 @SuppressWarnings("restricted")
 final class Netlink {
@@ -78,7 +78,11 @@ final class Netlink {
   }
 
   Netlink() throws IOException {
-    socket = (int) call(SOCKET, AF_NETLINK, SOCK_RAW_CLOEXEC, NETLINK_NETFILTER);
+    this(NETLINK_NETFILTER);
+  }
+
+  Netlink(int protocol) throws IOException {
+    socket = (int) call(SOCKET, AF_NETLINK, SOCK_RAW_CLOEXEC, protocol);
     if (socket < 0) {
       throw new IOException("cannot open a netlink socket; may the service use AF_NETLINK?");
     }

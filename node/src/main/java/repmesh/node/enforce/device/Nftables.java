@@ -10,7 +10,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.Limiting;
@@ -26,8 +28,10 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Nftables implements Device {
   private static final String CHAIN = "sources";
 
-  /** Begins the name of a chain that sees a device's packets before a flowtable takes them. */
+  /** Begins the name of a chain that sees a device's packets before a flowtable or a bridge. */
   private static final String INGRESS = "ingress_";
+
+  private static final int RAW_PRIORITY = -300;
 
   /** An empty set that says that the others were filled only to count. */
   private static final String SHADOW_MARK = "shadow";
@@ -67,7 +71,14 @@ public final class Nftables implements Device {
 
   private List<String> ruleMarks = List.of();
   private List<Flowtable> flowtables = List.of();
-  private List<String> chains = List.of(CHAIN);
+  private @Nullable BridgePorts bridges;
+  private List<String> bridgePorts = List.of();
+  private List<String> unfilteredPorts = List.of();
+
+  /** One may vanish with its device, which is no reason to fill the sets again. */
+  private List<String> ingressChains = List.of();
+
+  private List<String> ingressMarks = List.of();
   private boolean wasInShadow;
   private long checkAtMillis;
 
@@ -107,10 +118,10 @@ public final class Nftables implements Device {
     inherited = !sets.isEmpty();
     samples.clear();
     elements = new NftElements(table);
-    nft(script(neverEnforced));
+    bridges = new BridgePorts();
+    runScript(neverEnforced);
     wasInShadow = !drops;
     tableMarks = elements.tableMarks();
-    ruleMarks = readRuleMarks();
     events = new NftEvents(table, elements.port());
   }
 
@@ -175,7 +186,7 @@ public final class Nftables implements Device {
       checkAtMillis = nowMillis + CHECK_MILLIS;
       requireSameMarks();
       int meterRules = meters == null ? 0 : meters.ruleCount();
-      if (ruleMarks.size() != chains.size() * (EXEMPTIONS.size() + sets.size()) + meterRules) {
+      if (ruleMarks.size() != EXEMPTIONS.size() + sets.size() + meterRules) {
         throw new IOException("something else has changed the rules in the node's table");
       }
       if (Objects.requireNonNull(events).wasEdited()) {
@@ -184,7 +195,10 @@ public final class Nftables implements Device {
       for (var sample : samples.entrySet()) {
         elements().require(sample.getKey().name(), sample.getValue());
       }
-      if (!readFlowtables().equals(flowtables)) {
+      if (!readFlowtables().equals(flowtables)
+          || !readBridgePorts().equals(bridgePorts)
+          || ingressMarks.size() != ingressChains.size() * (EXEMPTIONS.size() + sets.size())
+          || !readMarks(ingressChains).equals(ingressMarks)) {
         layOut(List.of());
       }
     }
@@ -193,6 +207,11 @@ public final class Nftables implements Device {
 
   @Override
   public @Nullable String complaint(long nowMillis) {
+    if (!unfilteredPorts.isEmpty()) {
+      return ("packets that cross a bridge from %s are not filtered; that needs Linux 5.10, nft 0.9.7"
+              + " and a device with a plain name")
+          .formatted(unfilteredPorts.getFirst());
+    }
     return flowtables.stream()
         .map(Flowtable::complaint)
         .filter(Objects::nonNull)
@@ -211,6 +230,10 @@ public final class Nftables implements Device {
       elements.close();
       elements = null;
     }
+    if (bridges != null) {
+      bridges.close();
+      bridges = null;
+    }
     if (events != null) {
       events.close();
       events = null;
@@ -228,12 +251,13 @@ public final class Nftables implements Device {
   }
 
   private List<String> readRuleMarks() throws IOException {
+    return readMarks(meters == null ? List.of(CHAIN) : List.of(CHAIN, NftMeters.CHAIN));
+  }
+
+  private List<String> readMarks(List<String> chains) throws IOException {
     var marks = new ArrayList<String>();
     for (String chain : chains) {
       marks.addAll(elements().ruleMarks(chain));
-    }
-    if (meters != null) {
-      marks.addAll(elements().ruleMarks(NftMeters.CHAIN));
     }
     return marks;
   }
@@ -241,6 +265,11 @@ public final class Nftables implements Device {
   /** In shadow mode a second chain would count each packet twice. */
   private List<Flowtable> readFlowtables() throws IOException {
     return drops ? elements().flowtables() : List.of();
+  }
+
+  /** A meter would also count twice what comes over a bridge to this machine. */
+  private List<String> readBridgePorts() throws IOException {
+    return drops && meters == null ? Objects.requireNonNull(bridges).read() : List.of();
   }
 
   private void findSets() throws IOException {
@@ -269,17 +298,34 @@ public final class Nftables implements Device {
 
   private void layOut(List<NftSet> dropped) throws IOException {
     requireSameMarks();
-    nft(script(dropped));
+    runScript(dropped);
+  }
+
+  /** A bridge that cannot be filtered must not keep the rest from being so. */
+  private void runScript(List<NftSet> dropped) throws IOException {
+    bridgePorts = readBridgePorts();
+    List<String> plain = bridgePorts.stream().filter(Flowtable::isPlain).toList();
+    try {
+      nft(script(dropped, plain));
+      unfilteredPorts = bridgePorts.stream().filter(port -> !Flowtable.isPlain(port)).toList();
+    } catch (IOException e) {
+      if (plain.isEmpty()) {
+        throw e;
+      }
+      nft(script(dropped, List.of()));
+      unfilteredPorts = bridgePorts;
+    }
     ruleMarks = readRuleMarks();
+    ingressMarks = readMarks(ingressChains);
   }
 
   /** One transaction, which keeps the elements of every set that is not {@code dropped}. */
-  private String[] script(List<NftSet> dropped) throws IOException {
+  private String[] script(List<NftSet> dropped, List<String> ports) throws IOException {
     String own = "inet " + table;
     var script = new ArrayList<String>();
     script.add("add table " + own);
     script.add("add counter %s matched".formatted(own));
-    script.addAll(emptyChains(own));
+    script.addAll(emptyChains(own, ports));
     dropped.forEach(set -> script.add("delete set %s %s".formatted(own, set.name())));
     if (!drops) {
       script.add("add set %s %s { type ipv4_addr; }".formatted(own, SHADOW_MARK));
@@ -295,7 +341,7 @@ public final class Nftables implements Device {
     }
     // No jump, or a packet that is in two sets would pass for its own repeat.
     String action = meters == null ? verdict : " goto " + NftMeters.CHAIN;
-    for (String chain : chains) {
+    for (String chain : Stream.concat(Stream.of(CHAIN), ingressChains.stream()).toList()) {
       String rule = "add rule %s %s ".formatted(own, chain);
       EXEMPTIONS.forEach(exemption -> script.add(rule + exemption));
       sets.forEach(set -> script.add(rule + set.match() + action));
@@ -305,9 +351,10 @@ public final class Nftables implements Device {
   }
 
   /**
-   * Chooses the chains for the present flowtables, and gives the commands that leave just those.
+   * Chooses the chains for the flowtables and those ports, and gives the commands that leave just
+   * those.
    */
-  private List<String> emptyChains(String own) throws IOException {
+  private List<String> emptyChains(String own, List<String> ports) throws IOException {
     flowtables = readFlowtables();
     var commands = new ArrayList<String>();
     commands.add(
@@ -320,15 +367,16 @@ public final class Nftables implements Device {
         commands.add("delete chain %s %s".formatted(own, chain));
       }
     }
-    var names = new ArrayList<>(List.of(CHAIN));
-    Flowtable.hooksBefore(flowtables)
-        .forEach((device, priority) -> {
-          names.add(INGRESS + names.size());
-          commands.add(
-              "add chain %s %s { type filter hook ingress device \"%s\" priority %d; }"
-                  .formatted(own, names.getLast(), device, priority));
-        });
-    chains = List.copyOf(names);
+    var names = new ArrayList<String>();
+    SortedMap<String, Integer> hooks = Flowtable.hooksBefore(flowtables);
+    ports.forEach(port -> hooks.merge(port, RAW_PRIORITY, Math::min));
+    hooks.forEach((device, priority) -> {
+      names.add(INGRESS + (names.size() + 1));
+      commands.add(
+          "add chain %s %s { type filter hook ingress device \"%s\" priority %d; }"
+              .formatted(own, names.getLast(), device, priority));
+    });
+    ingressChains = List.copyOf(names);
     return commands;
   }
 
