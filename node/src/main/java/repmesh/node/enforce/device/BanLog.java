@@ -16,6 +16,10 @@ import repmesh.core.table.SaltedSet;
 final class BanLog {
   private static final int MOST_NEWS = 2_000;
   private static final int MOST_AWAITED_LIFTS = 100_000;
+
+  /** The enforcer renews three times in a lease. */
+  private static final int LEASES_PER_BAN = 4;
+
   private static final double MOST_MILLIS_PER_RENEWAL = 50;
 
   /** Both are oldest first, and share no prefix. */
@@ -37,12 +41,6 @@ final class BanLog {
   private long forgottenChange;
   private long lastChange;
 
-  /** For bouncers that take renewals. */
-  BanLog() {
-    this(0);
-  }
-
-  /** For those too that may hold a ban to the end of an earlier lease. */
   BanLog(long leaseMillis) {
     this.leaseMillis = leaseMillis;
   }
@@ -89,7 +87,8 @@ final class BanLog {
       forgottenChange = oldest.change();
     }
     while (!leases.isEmpty()
-        && (leases.size() > most || leases.getFirst().changedMillis() < beforeMillis)) {
+        && (leases.size() > most + LEASES_PER_BAN * bans.size()
+            || leases.getFirst().changedMillis() < beforeMillis)) {
       leases.removeFirst();
     }
   }
@@ -150,9 +149,7 @@ final class BanLog {
 
   private void lease(Ban ban) {
     bans.putAndMoveToLast(ban.prefix(), ban);
-    if (leaseMillis > 0) {
-      leases.add(ban);
-    }
+    leases.add(ban);
   }
 
   private Ban announce(Prefix prefix, long nowMillis) {

@@ -194,17 +194,27 @@ final class BouncerPosition {
       (isAdded ? poll.added() : poll.deleted()).add(ban);
     }
     if (client.ignoresRenewals() && replicas == Replicas.POSSIBLE) {
-      addLapsed(poll, log, nowMillis);
+      addLapsed(poll, log, SHARED_REPEAT_MILLIS, nowMillis);
+    } else if (!client.isSlow()) {
+      addLapsed(poll, log, gapMillis + repeatMillis(), nowMillis);
     }
     return poll;
   }
 
-  /** A replica that has missed a renewal's deletion takes the ban only once its own has run out. */
-  private static void addLapsed(Bouncers.Poll poll, BanLog log, long nowMillis) {
-    var told = new SaltedSet<>(poll.added().stream().map(Ban::prefix).toList(), SALT);
-    log.renewedAndDue(nowMillis - SHARED_REPEAT_MILLIS, nowMillis)
-        .filter(ban -> told.add(ban.prefix()))
-        .forEach(poll.added()::add);
+  /**
+   * Some take a ban again only once their own has run out: a replica that has missed a renewal's
+   * deletion, and any bouncer that skips what it holds, which no request shows.
+   */
+  private static void addLapsed(Bouncers.Poll poll, BanLog log, long sinceMillis, long nowMillis) {
+    List<Ban> due = log.renewedAndDue(nowMillis - sinceMillis, nowMillis).toList();
+    if (!due.isEmpty()) {
+      var told = new SaltedSet<>(poll.added().stream().map(Ban::prefix).toList(), SALT);
+      due.stream().filter(ban -> told.add(ban.prefix())).forEach(poll.added()::add);
+    }
+  }
+
+  private long repeatMillis() {
+    return isAlone() ? REPEAT_MILLIS : SHARED_REPEAT_MILLIS;
   }
 
   private boolean isAlone() {
@@ -257,8 +267,7 @@ final class BouncerPosition {
     if (marks.isEmpty() || pollingMillis - marks.getLast().pollingMillis >= MARK_MILLIS) {
       marks.add(new Sent(change, pollingMillis));
     }
-    long repeatMillis = isAlone() ? REPEAT_MILLIS : SHARED_REPEAT_MILLIS;
-    while (pollingMillis - marks.getFirst().pollingMillis >= repeatMillis) {
+    while (pollingMillis - marks.getFirst().pollingMillis >= repeatMillis()) {
       heardChange = marks.remove().change;
     }
   }

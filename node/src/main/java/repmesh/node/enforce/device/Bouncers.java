@@ -48,7 +48,7 @@ public final class Bouncers implements Device {
   private final long leaseMillis;
   private final boolean limits;
   private final BouncerStarts starts;
-  private final BanLog ranges = new BanLog();
+  private final BanLog ranges;
   private final LinkedHashMap<Client, BouncerPosition> positions =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
   private final CompletableFuture<Bouncers> loaded = new CompletableFuture<>();
@@ -130,6 +130,7 @@ public final class Bouncers implements Device {
     this.firstRangeKey = target.keys().size();
     this.firstAddressKey = firstRangeKey + target.rangeKeys().size();
     this.leaseMillis = leaseMillis;
+    this.ranges = new BanLog(leaseMillis);
   }
 
   @Override

@@ -127,15 +127,18 @@ final class BouncersTest {
   void aRenewalIsNotRepeatedForSoLong() {
     Bouncers bouncers = lone();
     bouncers.change(List.of(A), List.of(), 0);
-    long told = 0;
+    var told = new ArrayList<Long>();
     for (long millis = 0; millis <= 6_000_000; millis += 10_000) {
       if (millis == 3_000_000) {
         bouncers.change(List.of(A), List.of(), millis);
-        told = 0;
+        told.clear();
       }
-      told += bouncers.poll(FIRST, CONNECTION, false, millis).added().size();
+      if (!bouncers.poll(FIRST, CONNECTION, false, millis).added().isEmpty()) {
+        told.add(millis / 1_000);
+      }
     }
-    assertThat(told).isEqualTo(4);
+    // It comes once more as the first lease ends.
+    assertThat(told).containsExactly(3000L, 3010L, 3020L, 3030L, 3600L, 3610L, 3620L, 3630L);
   }
 
   @Test
@@ -268,6 +271,24 @@ final class BouncersTest {
     assertThat(bouncers.complaint(1_000)).contains("192.0.2.4", wide.toString(), "live mode");
     bouncers.change(List.of(), List.of(wide), 2_000);
     assertThat(bouncers.complaint(2_000)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_000, 10_000, 120_000})
+  void aBouncerThatSkipsRenewalsGetsALapsedBanAtItsNextPoll(long gapMillis) {
+    for (Bouncers each : List.of(bouncers, lone())) {
+      long endMillis = 0;
+      for (long millis = 0; millis <= 4 * 3_600_000; millis += gapMillis) {
+        if (millis % 1_080_000 == 0) {
+          each.change(List.of(A), List.of(), millis);
+        }
+        each.tend(millis);
+        for (Ban ban : each.poll(FIRST, CONNECTION, millis == 0, millis).added()) {
+          endMillis = endMillis > millis ? endMillis : ban.changedMillis() + 3_600_000;
+        }
+        assertThat(endMillis).isGreaterThan(millis);
+      }
+    }
   }
 
   private static Bouncers lone() {
