@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.decision.state.State;
 import repmesh.core.host.Timing;
@@ -103,13 +104,13 @@ class RestartedNodesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {10, 7})
-  void aNodeAtTheEndOfALineTakesTheMeshsTimeAndNotItsClocks(int wellLinked) {
+  @CsvSource({"10, false", "10, true", "7, false", "7, true"})
+  void aNodeAtTheEndOfALineTakesTheMeshsTimeAndNotItsClocks(int wellLinked, boolean reboots) {
     var story = new Story(12, 1);
     TestNode remote = story.mesh.node(11);
     story.mesh.connect(
         (one, other) -> Math.max(one, other) < wellLinked || Math.abs(one - other) == 1);
-    remote.cutPower();
+    remote.stop(reboots);
     remote.stepClock(-3_600_000);
     story.mesh.run(60_000);
 

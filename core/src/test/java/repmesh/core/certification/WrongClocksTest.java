@@ -6,6 +6,7 @@ import static repmesh.core.certification.Story.TARGET;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.decision.state.State;
 import repmesh.core.host.Timing;
@@ -59,13 +60,13 @@ class WrongClocksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 24})
-  void aStartInACutOnASlowClockRevivesNoClearedAccusation(int hoursBehind) {
+  @CsvSource({"0, false", "0, true", "24, false", "24, true"})
+  void aStartInACutOnASlowClockRevivesNoClearedAccusation(int hoursBehind, boolean reboots) {
     var story = new Story(5, 1);
     TestNode accuser = story.mesh.node(0);
     story.say(Kind.ATTACK, TARGET, 0, 1);
     story.mesh.run(3_000);
-    accuser.cutPower();
+    accuser.stop(reboots);
     story.say(Kind.CLEAR, TARGET, 1, 5);
     story.mesh.run(30_000);
 
@@ -78,8 +79,9 @@ class WrongClocksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2})
-  void aNodeThatStartsOnAFastClockHasItsSavedBlocksOnceItKnowsTheTime(int hoursAhead) {
+  @CsvSource({"0, false", "0, true", "2, false", "2, true"})
+  void aNodeThatStartsOnAFastClockHasItsSavedBlocksOnceItKnowsTheTime(
+      int hoursAhead, boolean reboots) {
     var story = new Story(7, 1);
     story.block(0, 2);
     story.mesh.run(3_000);
@@ -87,7 +89,7 @@ class WrongClocksTest {
     story.awaitReady();
     story.mesh.run(65_000);
     story.await(Story::blocks);
-    story.mesh.nodes().subList(3, 7).forEach(TestNode::cutPower);
+    story.mesh.nodes().subList(3, 7).forEach(node -> node.stop(reboots));
 
     TestNode fast = story.mesh.node(3);
     fast.stepClock(hoursAhead * HOUR);

@@ -185,7 +185,10 @@ class InterventionsTest {
     mesh.run(1_000);
 
     assertAll(OLD, State.BLOCK);
-    assertThat(statesShown()).isSubsetOf(State.LOCAL, State.BLOCK);
+    assertThat(mesh.nodes())
+        .map(node ->
+            node.changes().stream().filter(it -> it.from() != it.to()).map(it -> it.to()).toList())
+        .isSubsetOf(List.of(List.of(), List.of(State.LOCAL, State.BLOCK)));
   }
 
   @Test

@@ -187,6 +187,14 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
     mesh.dropBrokenLinks();
   }
 
+  public void stop(boolean losesPower) {
+    if (losesPower) {
+      cutPower();
+    } else {
+      kill();
+    }
+  }
+
   /** The rest of that folder stays. Only while it is down. */
   public void loseHistoryBesideKey() {
     MemoryFolder.Content files = besideKey.backup();

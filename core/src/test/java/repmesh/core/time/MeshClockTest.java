@@ -310,11 +310,12 @@ class MeshClockTest {
     assertThat(mesh.running()).allMatch(node -> node.core().decisions().isInDoubt(blocked));
   }
 
-  @Test
-  void anIslandThatRestartsOnWrongClocksDoesNotTakeTheMeshWithIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anIslandThatRestartsOnWrongClocksDoesNotTakeTheMeshWithIt(boolean reboots) {
     Prefix blocked = block(mesh, 1);
     mesh.cut(seat -> seat < 3);
-    nodes(0, 3).forEach(TestNode::cutPower);
+    nodes(0, 3).forEach(node -> node.stop(reboots));
     nodes(0, 3).forEach(node -> node.stepClock(YEAR));
     nodes(0, 3).forEach(TestNode::start);
     mesh.run(30_000);

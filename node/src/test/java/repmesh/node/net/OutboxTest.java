@@ -18,13 +18,17 @@ class OutboxTest {
     frames.forEach(outbox::add);
 
     var intake = new Intake(new Traffic());
+    int bytes = 0;
     while (!outbox.isEmpty()) {
-      intake.add(outbox.take(UnpooledByteBufAllocator.DEFAULT, size));
+      var stretch = outbox.take(UnpooledByteBufAllocator.DEFAULT, size);
+      bytes += stretch.readableBytes();
+      intake.add(stretch);
     }
 
     for (byte[] frame : frames) {
       assertThat(intake.takeFrame(Priority.of(frame))).isEqualTo(frame);
     }
+    assertThat(bytes).isEqualTo(frames.stream().mapToInt(it -> Integer.BYTES + it.length).sum());
     assertThat(intake.bytes()).isZero();
     assertThat(traffic.heldOutBytes).isZero();
   }

@@ -55,6 +55,8 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
     if (reach.connectedMillis(machine) >= FRESH_MILLIS
         && machine.sinceClockJumpedMillis() >= DOUBT_MILLIS
         && machine.core().condition() != Condition.FRESH
+        && world.members().stream()
+            .noneMatch(it -> it.hasLostPagesSince(world.nowMillis() - FRESH_MILLIS))
         // With a bare majority it must do all that a fresh node does, except say fresh.
         && (reach.widelyConnectedMillis(machine) >= FRESH_MILLIS
             || machine.core().condition() == Condition.SYNCING)) {

@@ -303,7 +303,6 @@ final class Reach implements Watcher {
   private boolean isPresent(SimulatedMachine seat) {
     return seat.isHonest()
         && seat.isRunning()
-        && !seat.losesPages()
         && (world.nowMillis() - seat.startedMillis() >= START_MILLIS || writes(seat));
   }
 

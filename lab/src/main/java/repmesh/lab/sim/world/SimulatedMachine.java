@@ -56,7 +56,7 @@ public final class SimulatedMachine {
   private @Nullable LyingSeat liar;
   private BiFunction<SimulatedMachine, byte[], byte @Nullable []> interception =
       (_, frame) -> frame;
-  private boolean losesPages;
+  private long losesPagesUntilMillis = Long.MIN_VALUE;
   private int life;
   private int lateMillis;
   private long bytesPerSecond;
@@ -293,12 +293,15 @@ public final class SimulatedMachine {
   /** From now on, the frames of those types that it sends are lost, and no others. */
   public void lose(Set<MessageType> types) {
     intercept((_, frame) -> types.contains(MessageType.of(frame)) ? null : frame);
-    losesPages = types.contains(MessageType.PROOF);
+    losesPagesUntilMillis =
+        types.contains(MessageType.PROOF)
+            ? Long.MAX_VALUE
+            : Math.min(losesPagesUntilMillis, world.nowMillis());
   }
 
-  /** Whether the pages that it is asked for are lost on their way. */
-  public boolean losesPages() {
-    return losesPages;
+  /** Whether the pages that it was asked for were lost on their way, at any moment since then. */
+  public boolean hasLostPagesSince(long millis) {
+    return losesPagesUntilMillis > millis;
   }
 
   /** Takes a frame as from that machine at once, whatever the network does. */
