@@ -96,12 +96,17 @@ final class PausedBlocks {
       older.absent(prefix, clock.nowMillis());
       return false;
     }
-    long sinceMillis = Math.max(block.sinceMillis(), policy.dateOfLift(prefix) + 1);
+    long clearMillis = certification.certified(prefix).clearMillis();
+    long firstMillis = Math.max(policy.dateOfLift(prefix) + 1, clearMillis);
+    // A node that hears late of the clears has not seen the block end and begin again.
+    long sinceMillis =
+        Math.max(
+            block.sinceMillis() < clearMillis ? block.newestMillis() : block.sinceMillis(),
+            firstMillis);
     Span seen = older.get(prefix);
     // A block continues the one that was seen before, unless that had ended first.
     if (seen != null
-        && seen.sinceMillis() > policy.dateOfLift(prefix)
-        && seen.newestMillis() >= certification.certified(prefix).clearMillis()
+        && seen.sinceMillis() >= firstMillis
         && !policy.lifts(prefix, seen.newestMillis())
         && (sinceMillis < seen.untilMillis() || heldFrom.test(seen.untilMillis() - 1))) {
       sinceMillis = Math.min(sinceMillis, seen.sinceMillis());

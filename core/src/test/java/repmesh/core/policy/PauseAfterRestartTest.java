@@ -151,6 +151,30 @@ class PauseAfterRestartTest {
     assertThat(node.stateOf(prefix)).isEqualTo(State.PAUSED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatMissedTheClearsPausesTheBlocksThatFollowThem(boolean isPausedFirst) {
+    accuse(OLD);
+    if (isPausedFirst) {
+      publish(PolicyChange.PAUSE, "*");
+    }
+    mesh.cut(seat -> seat == 4);
+    Entry[] clears =
+        OLD.prefixes().stream()
+            .map(it -> new Entry(Kind.CLEAR, it, Category.SCAN, 100))
+            .toArray(Entry[]::new);
+    mesh.nodes().subList(0, 4).forEach(it -> it.post(null, clears));
+    mesh.run(8_000);
+    if (!isPausedFirst) {
+      publish(PolicyChange.PAUSE, "*");
+    }
+    accuse(OLD);
+    mesh.heal();
+    mesh.run(20_000);
+
+    assertThat(OLD.prefixes()).map(node::stateOf).containsOnly(State.PAUSED);
+  }
+
   private void assertOnlyTheNewArePaused() {
     assertThat(OLD.prefixes()).map(node::stateOf).isEqualTo(ENFORCED);
     assertThat(NEW.prefixes()).map(node::stateOf).containsOnly(State.PAUSED);
