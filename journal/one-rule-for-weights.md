@@ -9,7 +9,7 @@ Eight bugs had one root: several ledgers scored the same verdict, each by its ow
 ## The rule
 
 1. A **claim** is a seat's word on one side of a prefix, dated by its first verdict in 11 minutes. It is right if a quorum confirms it, and wrong if quorums confirm only the opposite.
-2. A wrong claim is an **error**, unless 16 right ones make it good: those within a minute of it, up to its outcome, [however late they are confirmed](bugs/rights-late.md). Other right claims repay 4 errors a minute.
+2. A wrong claim is an **error**, unless 16 right ones make it good: those within a minute of it, [also after its outcome](bugs/echoed-rights-sink-honest-seat.md), [however late they are confirmed](bugs/rights-late.md). Other right claims repay 4 errors a minute.
 3. What over f seats get wrong within a minute, or on the same prefixes, is excused. So is what over f seats owe, but a seat that has been discredited for a minute [holds its place](bugs/extra-debtor-frees-all.md) and its debt.
 4. The weight is 1 up to 5 errors, and halves with every 12 more.
 

@@ -42,6 +42,7 @@ final class ConfirmationTable {
 
   private final ConfirmationRoom room = new ConfirmationRoom();
   private final ConfirmationRoom roomForScores = new ConfirmationRoom();
+  private final UnscoredConfirmers unscored = new UnscoredConfirmers();
   private long horizonMillis = NEVER;
   private @Nullable Prefix nextToSweep;
 
@@ -59,6 +60,10 @@ final class ConfirmationTable {
     return roomForScores;
   }
 
+  UnscoredConfirmers unscored() {
+    return unscored;
+  }
+
   /** Whether every node would keep so many more of that seat, each on a new prefix. */
   boolean mayAcknowledge(int seat, int confirmations) {
     long bytes = (long) confirmations * (PREFIX_BYTES + CONFIRMATION_BYTES);
@@ -74,6 +79,7 @@ final class ConfirmationTable {
     int bytes =
         confirmers.has(seat, stance) ? 0 : CONFIRMATION_BYTES + (isFirst ? PREFIX_BYTES : 0);
     if (!room.fits(seat, bytes)) {
+      unscored.addConfirmation(seat, stampMillis);
       return Filing.NO_ROOM;
     }
     room.charge(seat, bytes);
@@ -111,6 +117,7 @@ final class ConfirmationTable {
   boolean expire(long nextHorizonMillis, Consumer<Prefix> onGone) {
     if (nextToSweep == null && nextHorizonMillis > horizonMillis) {
       horizonMillis = nextHorizonMillis;
+      unscored.expire(horizonMillis);
       nextToSweep = first();
     }
     for (int work = 0; nextToSweep != null && work < WorkBudget.PER_STEP; ) {
@@ -140,6 +147,7 @@ final class ConfirmationTable {
       if (room.fits(confirmers.payer(), PREFIX_BYTES)) {
         room.charge(confirmers.payer(), PREFIX_BYTES);
       } else {
+        confirmers.forEach((seat, _, stampMillis) -> unscored.addConfirmation(seat, stampMillis));
         confirmers.dropBefore(Long.MAX_VALUE, seat -> room.charge(seat, -CONFIRMATION_BYTES));
       }
     }

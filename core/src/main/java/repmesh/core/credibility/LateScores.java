@@ -251,7 +251,7 @@ public final class LateScores {
           long stampMillis = verdict.stampUnder(held.getKey());
           if (quorum.wasPromptFor(stampMillis) && !erred.get(verdict.seat())) {
             erred.set(verdict.seat());
-            refunds.promptError(verdict.seat(), stampMillis, quorum.datedMillis());
+            refunds.promptError(verdict.seat(), stampMillis);
           }
         }
       }

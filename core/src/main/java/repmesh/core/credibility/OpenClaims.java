@@ -12,11 +12,9 @@ final class OpenClaims {
   private static final int RIGHT = Debt.ERROR / Debt.RIGHTS_PER_ERROR;
 
   /** Errors that are alike. What is left of them is owed from {@code owedSlot} on. */
-  private record Errors(int slot, int grace, int owedSlot) {
+  private record Errors(int slot, int owedSlot) {
     static final Comparator<Errors> ORDER =
-        Comparator.comparingInt(Errors::slot)
-            .thenComparingInt(Errors::grace)
-            .thenComparingInt(Errors::owedSlot);
+        Comparator.comparingInt(Errors::slot).thenComparingInt(Errors::owedSlot);
   }
 
   private final NavigableMap<Errors, Integer> wrong = new TreeMap<>(Errors.ORDER);
@@ -46,7 +44,7 @@ final class OpenClaims {
     isNetted = false;
     int slot = Score.slot(score);
     if (Score.isWrong(score)) {
-      var errors = new Errors(slot, Score.grace(score), slot - Math.max(0, lag));
+      var errors = new Errors(slot, slot - Math.max(0, lag));
       wrong.merge(errors, claims, Integer::sum);
       wrong.remove(errors, 0);
     }
@@ -108,7 +106,7 @@ final class OpenClaims {
   private int makeGood(Errors errors, int count, Int2IntOpenHashMap taken) {
     int needed = count * Debt.RIGHTS_PER_ERROR;
     spentSlot = Math.max(spentSlot, errors.slot - Slots.NEAR);
-    while (needed > 0 && spentSlot <= errors.slot + errors.grace) {
+    while (needed > 0 && spentSlot <= errors.slot + Slots.NEAR) {
       int share = Math.min(needed, right.applyAsInt(spentSlot) - taken.get(spentSlot));
       if (share > 0) {
         taken.addTo(spentSlot, share);

@@ -59,6 +59,7 @@ final class Opinion {
   }
 
   private final int seat;
+  private final UnscoredConfirmers unscored;
   private final Listed wrong = new Listed();
   private final Listed right = new Listed();
   private final Listed byQuorum = new Listed();
@@ -76,8 +77,9 @@ final class Opinion {
   private int debt;
   private boolean isSuspect;
 
-  Opinion(int seat, int closedMinute) {
+  Opinion(int seat, int closedMinute, UnscoredConfirmers unscored) {
     this.seat = seat;
+    this.unscored = unscored;
     this.closedMinute = closedMinute;
   }
 
@@ -183,7 +185,7 @@ final class Opinion {
       this.trimmed = trimmed;
       errors = collect(true, fromSlot);
       List<Claim> confirmed = hasQuorumErrors() ? collect(false, fromSlot) : List.of();
-      if (!confirmed.isEmpty()) {
+      if (hasQuorumErrors()) {
         countRights(confirmed);
         setRightsAgainstQuorums(confirmed, fromSlot);
       }
@@ -233,7 +235,7 @@ final class Opinion {
           .keySet()
           .removeIf(
               (int slot) -> erred.subSet(slot - Slots.JUDGED, slot + Slots.NEAR + 1).isEmpty());
-      for (QuorumError error : QuorumError.withoutAQuorum(found, confirmed, seats)) {
+      for (QuorumError error : QuorumError.withoutAQuorum(found, confirmed, unscored, seats)) {
         credits.addTo(error.claim().slot(), Debt.RIGHTS_PER_ERROR);
         if (!error.isShared()) {
           errors.add(error.claim());
@@ -245,8 +247,8 @@ final class Opinion {
     }
 
     void setOwnRightsAgainstErrors(List<Claim> confirmed) {
-      var own = new OwnRights(confirmed, Slots.NEAR);
-      for (Claim error : confirmed.isEmpty() ? List.<Claim>of() : errors) {
+      var own = new OwnRights(confirmed, unscored, Slots.NEAR);
+      for (Claim error : errors) {
         int[] rest = own.standingBy(error);
         own.useFor(error);
         work += 2L * error.confirmers().length;

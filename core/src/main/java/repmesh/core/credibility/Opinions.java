@@ -60,6 +60,7 @@ final class Opinions {
   private int closedMinute;
   private long keptFromMillis;
   private long nowMillis;
+  private long unscoredVersion;
   private boolean hasChanged;
 
   Opinions(
@@ -150,6 +151,10 @@ final class Opinions {
     }
     long sinceMillis = Math.min(nowMillis, queue.waitingSinceMillis());
     boolean hasMore = queue.step(nowMillis, prefix -> judge(prefix, sinceMillis));
+    if (unscoredVersion != table.unscored().version()) {
+      unscoredVersion = table.unscored().version();
+      outdateThoseWithErrors();
+    }
     long allowed = budget.forStep(nowMillis);
     long work = 0;
     while (work < allowed
@@ -206,8 +211,10 @@ final class Opinions {
     var next =
         new SparseClaims(
             prefix, before, current, evidence, outcomes.on(prefix), seats, keptFromMillis);
-    if ((before == null || !next.isLike(before))
-        && next.takesRoomOf(before, table.roomForScores())) {
+    boolean isNew = before == null || !next.isLike(before);
+    if (isNew && !next.takesRoomOf(before, table.roomForScores())) {
+      next.addConfirmersTo(table.unscored());
+    } else if (isNew) {
       if (before != null) {
         byPrefix.remove(prefix);
         outdate(before, sinceMillis);
@@ -239,6 +246,14 @@ final class Opinions {
     }
   }
 
+  private void outdateThoseWithErrors() {
+    for (Int2ObjectMap.Entry<Opinion> each : bySeat.int2ObjectEntrySet()) {
+      if (each.getValue().isSuspect() || each.getValue().hasQuorumErrors()) {
+        outdated.putIfAbsent(each.getIntKey(), nowMillis);
+      }
+    }
+  }
+
   /** Claims are dropped only behind the opinions, since the horizon jumps after an outage. */
   private void outdateAll() {
     int firstMinute = closedMinute - Minutes.JUDGED;
@@ -259,7 +274,7 @@ final class Opinions {
   private Opinion of(int seat) {
     Opinion opinion = bySeat.get(seat);
     if (opinion == null) {
-      opinion = new Opinion(seat, closedMinute);
+      opinion = new Opinion(seat, closedMinute, table.unscored());
       bySeat.put(seat, opinion);
     }
     return opinion;

@@ -251,10 +251,7 @@ final class Outcomes {
       }
       int seat = seats.seatOf(reporter);
       int slot = Slots.of(scoredMillis);
-      scores.add(
-          isWrong
-              ? Score.wrong(seat, stance, slot, Slots.of(againstMillis))
-              : Score.right(seat, stance, slot));
+      scores.add(Score.of(seat, stance, slot, isWrong));
       if (isWrong) {
         Conduct.Mistake last = lastMistakes.get(seat);
         if (last == null || last.stampMillis() < stampMillis) {

@@ -12,6 +12,7 @@ import repmesh.core.credibility.TrimmedCount.Claim;
  */
 final class OwnRights {
   private final List<Claim> rights;
+  private final UnscoredConfirmers unscored;
   private final int keptSlots;
 
   // By confirmer: its right claims within reach, and those that no error has used.
@@ -25,7 +26,8 @@ final class OwnRights {
    * @param rights in the order of their slots
    * @param keptSlots for how long a right claim can make an error good
    */
-  OwnRights(List<Claim> rights, int keptSlots) {
+  OwnRights(List<Claim> rights, UnscoredConfirmers unscored, int keptSlots) {
+    this.unscored = unscored;
     this.rights = rights;
     this.keptSlots = keptSlots;
   }
@@ -43,7 +45,9 @@ final class OwnRights {
         unused.mergeInt(confirmer, within.addTo(confirmer, -1) - 1, Math::min);
       }
     }
-    return Arrays.stream(error.confirmers()).filter(it -> unused.get(it) <= 0).toArray();
+    return Arrays.stream(error.confirmers())
+        .filter(it -> unused.get(it) <= 0 && !unscored.has(it, error.slot()))
+        .toArray();
   }
 
   /** Each of its other confirmers makes it good. */

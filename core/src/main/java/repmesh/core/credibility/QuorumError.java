@@ -24,8 +24,8 @@ record QuorumError(Claim claim, boolean isShared) {
    * @param rights those that no quorum has confirmed
    */
   static List<QuorumError> withoutAQuorum(
-      List<QuorumError> errors, List<Claim> rights, Seats seats) {
-    var own = new OwnRights(rights, 3 * Slots.JUDGED);
+      List<QuorumError> errors, List<Claim> rights, UnscoredConfirmers unscored, Seats seats) {
+    var own = new OwnRights(rights, unscored, 3 * Slots.JUDGED);
     var found = new ArrayList<QuorumError>();
     for (QuorumError error : errors) {
       int[] rest = own.standingBy(error.claim);

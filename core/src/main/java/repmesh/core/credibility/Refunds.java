@@ -21,8 +21,8 @@ final class Refunds {
     }
   }
 
-  void promptError(int seat, long stampMillis, long provedMillis) {
-    long score = Score.wrong(seat, Stance.ATTACK, Slots.of(stampMillis), Slots.of(provedMillis));
+  void promptError(int seat, long stampMillis) {
+    long score = Score.of(seat, Stance.ATTACK, Slots.of(stampMillis), true);
     without.add(score, ScoredClaims.UNSHARED, 1);
     with.add(score, ScoredClaims.UNSHARED, 1);
   }

@@ -4,7 +4,7 @@ import repmesh.core.evidence.Stance;
 
 /**
  * How one claim turned out, as a {@code long}. Scores sort by seat, stance and slot, and within a
- * slot the most lenient comes first.
+ * slot a right one comes first.
  */
 final class Score {
   private static final int CLAIM_SHIFT = 40;
@@ -17,14 +17,8 @@ final class Score {
     return (2L * seat + stance.ordinal()) << CLAIM_SHIFT | (long) slot << SLOT_SHIFT;
   }
 
-  /** Right claims from after {@code provedSlot} can only repay it, like any old error. */
-  static long wrong(int seat, Stance stance, int slot, int provedSlot) {
-    int grace = Math.clamp(provedSlot - slot, 0, Slots.NEAR);
-    return right(seat, stance, slot) | WRONG | (Slots.NEAR - grace);
-  }
-
   static long of(int seat, Stance stance, int slot, boolean isWrong) {
-    return isWrong ? wrong(seat, stance, slot, slot + Slots.NEAR) : right(seat, stance, slot);
+    return right(seat, stance, slot) | (isWrong ? WRONG : 0);
   }
 
   /** The same for a seat's repeats. */
@@ -46,10 +40,5 @@ final class Score {
 
   static boolean isWrong(long score) {
     return (score & WRONG) != 0;
-  }
-
-  /** For how many slots after an error right claims still make it good. */
-  static int grace(long score) {
-    return Slots.NEAR - (int) (score & (WRONG - 1));
   }
 }

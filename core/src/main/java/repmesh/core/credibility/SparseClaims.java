@@ -6,6 +6,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.IntSummaryStatistics;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.Stance;
@@ -153,7 +155,10 @@ final class SparseClaims {
         && confirmers.isLike(other.confirmers);
   }
 
-  /** Tells whether a confirmer has room for it in place of the other, and then charges that one. */
+  /**
+   * Tells whether a confirmer has room for it in place of the other, and then charges that one. A
+   * quorum's errors have found room already, and cannot be made good without their confirmers.
+   */
   boolean takesRoomOf(@Nullable SparseClaims before, ConfirmationRoom room) {
     if (before != null) {
       room.charge(before.confirmers.payer(), -before.bytes());
@@ -163,12 +168,26 @@ final class SparseClaims {
     }
     confirmers.chargeTo(room.payerAmong(confirmers));
     boolean fits =
-        room.fits(confirmers.payer(), bytes()) || (before != null && bytes() <= before.bytes());
+        errors.length > 0
+            || room.fits(confirmers.payer(), bytes())
+            || (before != null && bytes() <= before.bytes());
     SparseClaims kept = fits ? this : before;
     if (kept != null) {
       room.charge(kept.confirmers.payer(), kept.bytes());
     }
     return fits;
+  }
+
+  /** It has found no room. */
+  void addConfirmersTo(UnscoredConfirmers unscored) {
+    IntSummaryStatistics minutes =
+        IntStream.range(0, size())
+            .filter(place -> mayBe(place, false))
+            .map(place -> Minutes.of(stampOf(claims[2 * place])))
+            .summaryStatistics();
+    if (minutes.getCount() > 0) {
+      confirmers.forEach((seat, _, _) -> unscored.add(seat, minutes.getMin(), minutes.getMax()));
+    }
   }
 
   private long bytes() {

@@ -8,9 +8,12 @@ import static repmesh.core.log.entry.Kind.CONFIRM_BENIGN;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.log.EvidenceBudget;
 import repmesh.core.roster.Roster;
+import repmesh.testing.KnownBug;
 
 /** Seats 9 and 10 are liars, and keep to their quota. */
 class ConfirmationFloodTest {
@@ -60,6 +63,76 @@ class ConfirmationFloodTest {
 
     assertThat(node.credibilityOf(9)).isLessThan(0.01);
     assertThat(node.credibilityOf(10)).isLessThan(0.01);
+  }
+
+  /** The liars have room of their own, or about enough for the quorums' scores alone. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 850, 865, 880, 895})
+  void liarsThatPayOnlyForTheErrorsSinkNoHonestSeat(int spentByLiar) {
+    fillTheRoomForScores(1, 5);
+    node.tell(9, ATTACK, 900_000, spentByLiar);
+    node.tell(9, CONFIRM_ATTACK, 900_000, spentByLiar);
+    node.passMinutes(3); // By now the liars have no unscored confirmation that is near.
+    node.tell(0, ATTACK, 1_000_000, 2_000);
+    for (int i = 0; i < 2_000; i++) {
+      node.tell(1 + i % 4, i < 60 ? CONFIRM_BENIGN : CONFIRM_ATTACK, 1_000_000 + i, 1);
+    }
+    node.passSeconds(5);
+
+    node.tellAll(9, 11, CONFIRM_BENIGN, 1_000_000, 60);
+    node.passSeconds(20);
+
+    assertThat(node.credibilityOf(0)).isOne();
+  }
+
+  @Test
+  void norDoThoseThatFillTheRoomBetweenItsErrorsAndItsRightVerdicts() {
+    node.tell(0, ATTACK, 1_000_000, 2_000);
+    node.tell(1, CONFIRM_BENIGN, 1_000_000, 60);
+    node.tellAll(9, 11, CONFIRM_BENIGN, 1_000_000, 60);
+    fillTheRoomForScores(1, 2);
+
+    node.tell(1, CONFIRM_ATTACK, 1_000_060, 1_940);
+    node.passSeconds(20);
+
+    assertThat(node.credibilityOf(0)).isOne();
+  }
+
+  @Test
+  void seatsWithRoomStillSinkALiarWhileOthersHaveNone() {
+    fillTheRoomForScores(1, 5);
+    node.tell(9, ATTACK, 1_000_000, 100);
+    node.tellAll(1, 8, CONFIRM_BENIGN, 1_000_000, 100);
+    node.passSeconds(5);
+
+    assertThat(node.credibilityOf(9)).isLessThan(0.01);
+  }
+
+  @Test
+  @KnownBug("full-room-hides-others-rights")
+  void norIfOneSeatWithRoomFindsTheErrorsAndSeatsWithoutConfirmTheRest() {
+    fillTheRoomForScores(1, 8);
+    node.passMinutes(3);
+    node.tell(0, ATTACK, 1_000_000, 2_000);
+    for (int i = 0; i < 2_000; i++) {
+      node.tell(i < 60 ? 8 : 1 + i % 7, i < 60 ? CONFIRM_BENIGN : CONFIRM_ATTACK, 1_000_000 + i, 1);
+    }
+    node.tellAll(9, 11, CONFIRM_BENIGN, 1_000_000, 60);
+    node.passSeconds(20);
+
+    assertThat(node.credibilityOf(0)).isOne();
+  }
+
+  /** Seat 10 takes the common room, and its verdicts use up the shares of those seats. */
+  private void fillTheRoomForScores(int from, int to) {
+    node.tell(10, ATTACK, 0, 12_000);
+    node.tell(10, CONFIRM_ATTACK, 0, 12_000);
+    node.passSeconds(5);
+    for (int seat = from; seat < to; seat++) {
+      node.tell(10, ATTACK, 100_000 * seat, 1_000);
+      node.tell(seat, CONFIRM_ATTACK, 100_000 * seat, 1_000);
+    }
+    node.passSeconds(5);
   }
 
   private void flood(int filling) {

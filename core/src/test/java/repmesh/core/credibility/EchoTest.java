@@ -13,6 +13,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.roster.Roster;
@@ -76,6 +77,23 @@ class EchoTest {
       Kind unproved = random.nextBoolean() ? CONFIRM_ATTACK : CONFIRM_BENIGN;
       node.tellAll(seats - liars, seats, unproved, 10_000, random.nextInt(2) * 2_000);
       node.passSeconds(25);
+    }
+
+    /** The right verdicts follow 20 s after the outcomes of the errors. */
+    Observer errorsFirst(boolean isEchoed) {
+      var node = new Observer(seats);
+      double oddsOfRights = Math.clamp(2 * random.nextDouble() - 0.5, 0, 1);
+      for (boolean areWrong : new boolean[] {true, false}) {
+        for (Batch batch : batches.stream().filter(it -> it.isWrong == areWrong).toList()) {
+          node.tell(0, ATTACK, batch.first, BATCH);
+          node.tell(batch.confirmer, truthOf(batch), batch.first, BATCH);
+          if (isEchoed && (areWrong || random.nextDouble() < oddsOfRights)) {
+            node.tellAll(seats - liars, seats, truthOf(batch), batch.first, BATCH);
+          }
+        }
+        node.passSeconds(areWrong ? 20 : 25);
+      }
+      return node;
     }
 
     int[] byConfirmer(boolean areWrong) {
@@ -148,6 +166,34 @@ class EchoTest {
       }
       node.passSeconds(60);
     }
+  }
+
+  /** With three desks and their echo, every quorum is wide. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "1, false", "3, true"})
+  void norIfTheRightVerdictsFollowTheOutcomeOfTheErrors(int desks, boolean areRightsRepeated) {
+    var node = new Observer(11);
+    node.tell(0, ATTACK, 0, 60);
+    node.tellAll(1, 1 + desks, CONFIRM_BENIGN, 0, 60);
+    node.passSeconds(20);
+    node.tell(0, ATTACK, 60, 1_940);
+    node.tellAll(1, 1 + desks, CONFIRM_ATTACK, 60, 1_940);
+    node.passSeconds(5);
+
+    node.tellAll(9, 11, CONFIRM_ATTACK, 60, areRightsRepeated ? 1_940 : 0);
+    node.tellAll(9, 11, CONFIRM_BENIGN, 0, 60);
+    node.passSeconds(25);
+
+    assertThat(node.underFull()).isEmpty();
+  }
+
+  @Property(tries = 200, seed = "1")
+  void theBoundHoldsTooIfLiarsRepeatAtOnceAndTheErrorsComeFirst(@ForAll long seed) {
+    var history = new History(seed, 0.08);
+    int silent = history.errorsFirst(false).level(0);
+
+    int bound = Math.min(history.leftByEachConfirmer(), history.leftByMostConfirmers());
+    assertThat(history.errorsFirst(true).level(0)).isLessThanOrEqualTo(Math.max(silent, bound + 1));
   }
 
   @Test

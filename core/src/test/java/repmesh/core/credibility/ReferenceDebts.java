@@ -13,12 +13,7 @@ import repmesh.core.log.entry.Kind;
 
 /** The rule of docs/credibility.md for quorums, over a whole record at once. In errors. */
 final class ReferenceDebts {
-  private record Claim(
-      int seat, int prefix, boolean accuses, boolean isWrong, long slot, long provedSlot) {
-    long lastSlot() {
-      return Math.clamp(provedSlot, slot, slot + 5);
-    }
-  }
+  private record Claim(int seat, int prefix, boolean accuses, boolean isWrong, long slot) {}
 
   private final int seats;
   private final int liars;
@@ -54,7 +49,7 @@ final class ReferenceDebts {
         .forEach(it -> firsts.merge(it.reporter(), it.stampMillis(), Math::min));
     firsts.forEach((seat, millis) -> {
       if (millis <= pro || millis <= contra + 5_000) {
-        claims.add(new Claim(seat, prefix, accuses, pro == 0, millis / 10_000, contra / 10_000));
+        claims.add(new Claim(seat, prefix, accuses, pro == 0, millis / 10_000));
       }
     });
   }
@@ -92,12 +87,11 @@ final class ReferenceDebts {
     }
     var oldestFirst =
         Comparator.comparingLong(Claim::slot)
-            .thenComparingLong(Claim::lastSlot)
             .thenComparingLong(it -> dates.getOrDefault(it, it.slot));
     for (Claim error : errors.stream().sorted(oldestFirst).toList()) {
-      // 16 right claims within a minute make it good, unless they came after its outcome.
+      // 16 right claims within a minute make it good.
       double left = 1;
-      for (long at = error.slot - 5; at <= error.lastSlot(); at++) {
+      for (long at = error.slot - 5; at <= error.slot + 5; at++) {
         double used = Math.min(left, spare[error.seat][(int) (at - first)]);
         spare[error.seat][(int) (at - first)] -= used;
         left -= used;

@@ -72,12 +72,12 @@ class WeightRuleTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 20, 45, 57})
-  void thoseAfterAFallRepayOnlyFourErrors(int second) {
+  void thoseAMinuteAfterAFallRepayOnlyFourErrors(int second) {
     var node = new Observer(7);
     node.passSeconds(second);
     node.tell(0, Kind.ATTACK, 0, 60);
     node.tellAll(4, 7, Kind.CONFIRM_BENIGN, 0, 60);
-    node.passSeconds(10);
+    node.passSeconds(60);
     node.tell(0, Kind.ATTACK, 100, 1_200);
     node.tellAll(4, 7, Kind.CONFIRM_ATTACK, 100, 1_200);
     node.passSeconds(12);

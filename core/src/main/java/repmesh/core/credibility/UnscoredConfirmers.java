@@ -1,0 +1,45 @@
+package repmesh.core.credibility;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
+import java.util.BitSet;
+
+/**
+ * The confirmers that may have found claims right which this node had no room to score. Liars can
+ * choose what fits, so such a confirmer stands by no error that those claims could have made good.
+ */
+final class UnscoredConfirmers {
+  /** By the minute of the error. */
+  private final Int2ObjectSortedMap<BitSet> byMinute = new Int2ObjectRBTreeMap<>();
+
+  private long version;
+
+  /** Claims of these minutes, both included, are lost. */
+  void add(int confirmer, int firstMinute, int lastMinute) {
+    for (int minute = firstMinute - 1; minute <= lastMinute + 1; minute++) {
+      BitSet seats = byMinute.computeIfAbsent(minute, _ -> new BitSet());
+      version += seats.get(confirmer) ? 0 : 1;
+      seats.set(confirmer);
+    }
+  }
+
+  /** The confirmation itself is lost, so nobody knows which claims it would have judged. */
+  void addConfirmation(int confirmer, long stampMillis) {
+    add(confirmer, Minutes.of(stampMillis) - Minutes.JUDGED, Minutes.of(stampMillis));
+  }
+
+  boolean has(int confirmer, int errorSlot) {
+    BitSet seats = byMinute.get(errorSlot / Slots.PER_MINUTE);
+    return seats != null && seats.get(confirmer);
+  }
+
+  /** Rises with each one that is new. */
+  long version() {
+    return version;
+  }
+
+  /** Opinions look back for a window and a few minutes beyond the horizon. */
+  void expire(long horizonMillis) {
+    byMinute.headMap(Minutes.of(horizonMillis) - 2 * Minutes.JUDGED).clear();
+  }
+}
