@@ -56,7 +56,9 @@ final class BlockOrigins {
     long statedMillis = Math.max(liftedMillis, times.liftedMillis());
     boolean isUnlifted = times.attackMillis() > liftedMillis;
     var renewal =
-        new Origin(Math.max(times.beganMillis(), isUnlifted ? liftedMillis + 1 : 0), statedMillis);
+        new Origin(
+            Math.max(times.beganMillis(prefix, policy), isUnlifted ? liftedMillis + 1 : 0),
+            statedMillis);
     if (times.blocks(nowMillis) && (isUnlifted || quorumMillis <= liftedMillis)) {
       return renewal;
     }
@@ -89,6 +91,30 @@ final class BlockOrigins {
     long firstMillis =
         firstQuorumMillis(prefix, quorumMillis, origin.liftedMillis(), origin.beganMillis());
     return firstMillis == NEVER ? quorumMillis : firstMillis;
+  }
+
+  /**
+   * The origin to claim. A renewal may have waited, so its turn does not tell a lift whether it was
+   * complete by the lift's date.
+   */
+  Origin toClaim(Prefix prefix, long quorumMillis, Origin origin) {
+    if (!certified.of(prefix).blocks(clock.nowMillis())) {
+      return origin;
+    }
+    long renewedMillis = tallies.attackCompletedMillis(prefix, quorumMillis, findBar());
+    return new Origin(origin.beganMillis(), origin.liftedMillis(), renewedMillis);
+  }
+
+  /** Or a liar could make a lift end a block that only later verdicts have renewed. */
+  boolean bearsOutRenewal(Finding.Quorum claimed) {
+    Origin origin = claimed.origin();
+    if (origin.renewedMillis() == NEVER) {
+      return origin.isStated() || !policy.liftsAll(claimed.millis());
+    }
+    long earliestMillis =
+        tallies.attackCompletedMillis(
+            claimed.prefix(), claimed.millis(), tallies.weights().bearOutBar());
+    return earliestMillis != NEVER && earliestMillis <= origin.renewedMillis();
   }
 
   /** Whether verdicts that have come or gone since it was found may change what it does. */
@@ -143,10 +169,15 @@ final class BlockOrigins {
    * so date the block for a node that starts.
    */
   boolean contradicts(Finding.Quorum claimed) {
-    return policy.isPaused()
-        && claimed.origin().isStated()
-        && isPaused(claimed.origin().beganMillis())
-            != isPaused(certified.of(claimed.prefix()).beganMillis());
+    if (!policy.isPaused() && claimed.origin().renewedMillis() == NEVER) {
+      return false;
+    }
+    QuorumTimes times = certified.of(claimed.prefix());
+    return times.renewsSooner(claimed.millis(), claimed.origin())
+        || (policy.isPaused()
+            && claimed.origin().isStated()
+            && isPaused(claimed.origin().beganMillis())
+                != isPaused(times.beganMillis(claimed.prefix(), policy)));
   }
 
   private boolean isPaused(long beganMillis) {

@@ -342,7 +342,8 @@ public final class FoundAttacks {
     long millis = found.quorumMillis;
     QuorumTimes.Attack newest = certified.of(prefix).newest();
     long endMillis = millis == newest.millis() ? newest.endMillis() : endMillis(prefix, millis);
-    return new Finding.Quorum(Stance.ATTACK, prefix, millis, endMillis - millis, found.origin);
+    Origin origin = origins.toClaim(prefix, millis, found.origin);
+    return new Finding.Quorum(Stance.ATTACK, prefix, millis, endMillis - millis, origin);
   }
 
   /** A claim stays open so long after its maker found the quorum in time. */
@@ -362,6 +363,9 @@ public final class FoundAttacks {
     if (certified.isNewer(attack)
         ? !bearsOut(prefix, attack.millis())
         : attack.millis() != certified.of(prefix).attackMillis()) {
+      return false;
+    }
+    if (!origins.bearsOutRenewal(attack)) {
       return false;
     }
     Found found = due.get(prefix);

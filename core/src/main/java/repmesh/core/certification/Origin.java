@@ -11,10 +11,16 @@ import repmesh.core.bytes.ByteWriter;
  * @param beganMillis the stamp of the verdict that completed the block's first quorum
  * @param liftedMillis the date of the last lift of the policy that ended a block of the prefix, or
  *     NEVER. A quorum that is no newer belongs to the block that it ended
+ * @param renewedMillis the stamp of the verdict that completed this quorum, if it is a renewal. Or
+ *     NEVER. It is not repeated
  */
-public record Origin(long beganMillis, long liftedMillis) {
+public record Origin(long beganMillis, long liftedMillis, long renewedMillis) {
   /** As in the claims of earlier versions. Such a block begins with its first claim's turn. */
   public static final Origin UNSTATED = new Origin(NEVER, NEVER);
+
+  public Origin(long beganMillis, long liftedMillis) {
+    this(beganMillis, liftedMillis, NEVER);
+  }
 
   boolean isStated() {
     return beganMillis != NEVER;
@@ -28,7 +34,10 @@ public record Origin(long beganMillis, long liftedMillis) {
     long zigzag = in.number();
     long beganMillis = quorumMillis + ((zigzag >>> 1) ^ -(zigzag & 1));
     ByteReader.require(beganMillis > NEVER, "a block begins after 1970");
-    return new Origin(beganMillis, in.number());
+    long liftedMillis = in.number();
+    long renewedMillis = in.remaining() == 0 ? NEVER : quorumMillis + in.number();
+    ByteReader.require(renewedMillis >= NEVER, "a block is renewed after 1970");
+    return new Origin(beganMillis, liftedMillis, renewedMillis);
   }
 
   void write(ByteWriter out, long quorumMillis) {
@@ -36,6 +45,9 @@ public record Origin(long beganMillis, long liftedMillis) {
       long apartMillis = beganMillis - quorumMillis;
       out.number((apartMillis << 1) ^ (apartMillis >> (Long.SIZE - 1)));
       out.number(liftedMillis);
+      if (renewedMillis != NEVER) {
+        out.number(renewedMillis - quorumMillis);
+      }
     }
   }
 }

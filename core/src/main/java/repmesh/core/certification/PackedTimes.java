@@ -10,7 +10,7 @@ import repmesh.core.certification.QuorumTimes.Attack;
  * usual, and each of those follows as a varint of its distance from the first.
  */
 final class PackedTimes {
-  private static final int TIMES = 13;
+  private static final int TIMES = 14;
   private static final int PER_ATTACK = 3;
   private static final int MASK_BYTES = 2;
   private static final int MOST_VARINT_BYTES = 10;
@@ -30,6 +30,7 @@ final class PackedTimes {
       it.first().turnMillis(),
       it.statedMillis(),
       it.liftedMillis(),
+      it.renewedMillis(),
       it.clearMillis(),
       it.waitingMillis()
     };
@@ -72,7 +73,8 @@ final class PackedTimes {
         times[9],
         times[10],
         times[11],
-        times[12]);
+        times[12],
+        times[13]);
   }
 
   /** The longest and the first attack are mostly the newest. */

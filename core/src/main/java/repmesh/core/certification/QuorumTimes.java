@@ -11,6 +11,7 @@ import repmesh.core.policy.Interventions;
  *
  * @param longest the attack that ends last. It is the newest, unless the rules were shortened
  * @param first of the earliest claim of the newest block, whose {@link Origin} the next two are
+ * @param renewedMillis the earliest that a claim of the newest attack states, or NEVER
  * @param waitingMillis the newest quorum of clears that is known to have waited
  */
 public record QuorumTimes(
@@ -19,10 +20,11 @@ public record QuorumTimes(
     Attack first,
     long statedMillis,
     long liftedMillis,
+    long renewedMillis,
     long clearMillis,
     long waitingMillis) {
   static final QuorumTimes NONE =
-      new QuorumTimes(Attack.NONE, Attack.NONE, Attack.NONE, NEVER, NEVER, NEVER, NEVER);
+      new QuorumTimes(Attack.NONE, Attack.NONE, Attack.NONE, NEVER, NEVER, NEVER, NEVER, NEVER);
 
   /** An attack quorum's time, its block's end by the rules of that time, and its claim's turn. */
   public record Attack(long millis, long endMillis, long turnMillis) {
@@ -42,8 +44,17 @@ public record QuorumTimes(
     return first.turnMillis;
   }
 
-  /** When the block began. A pause goes by this. */
-  public long beganMillis() {
+  /**
+   * When the block began. A pause goes by this. Claims of earlier versions do not tell where a
+   * lifted block began again, so it counts from its newest quorum, as it did for them.
+   */
+  public long beganMillis(Prefix prefix, Interventions policy) {
+    return statedMillis == NEVER && policy.lifts(prefix, first.turnMillis)
+        ? Math.max(first.turnMillis, newest.millis)
+        : beganMillis();
+  }
+
+  long beganMillis() {
     return statedMillis != NEVER ? statedMillis : first.turnMillis;
   }
 
@@ -54,14 +65,23 @@ public record QuorumTimes(
   public long liftedUntilMillis(Prefix prefix, Interventions policy) {
     long untilMillis = policy.liftedUntilMillis(prefix, liftedMillis);
     for (Interventions.Span span : policy.liftsOfAll()) {
-      // A quorum that was claimed after the lift may have needed a verdict from after it.
       boolean isEnded =
-          (span.has(newest.millis) && newest.turnMillis <= span.toMillis())
+          (span.has(newest.millis) && isNewestCompleteBy(span.toMillis()))
               || (span.has(first.millis)
                   && (first.turnMillis <= span.toMillis() || beganMillis() > span.toMillis()));
       untilMillis = Math.max(untilMillis, isEnded ? span.toMillis() : NEVER);
     }
     return untilMillis;
+  }
+
+  /**
+   * A quorum that was claimed later may have needed a later verdict. Earlier versions did not ask,
+   * and what they lifted stays lifted.
+   */
+  private boolean isNewestCompleteBy(long millis) {
+    return newest.turnMillis <= millis
+        || (renewedMillis != NEVER && renewedMillis <= millis)
+        || statedMillis == NEVER;
   }
 
   /** When the block ends, if the newest attack is not lifted. */
@@ -90,11 +110,12 @@ public record QuorumTimes(
 
   QuorumTimes withClear(long millis) {
     return new QuorumTimes(
-        newest, longest, first, statedMillis, liftedMillis, millis, waitingMillis);
+        newest, longest, first, statedMillis, liftedMillis, renewedMillis, millis, waitingMillis);
   }
 
   QuorumTimes withWaitingLift(long millis) {
-    return new QuorumTimes(newest, longest, first, statedMillis, liftedMillis, clearMillis, millis);
+    return new QuorumTimes(
+        newest, longest, first, statedMillis, liftedMillis, renewedMillis, clearMillis, millis);
   }
 
   QuorumTimes with(Attack attack, Origin origin) {
@@ -117,8 +138,18 @@ public record QuorumTimes(
         isFirst ? attack : first,
         isDated ? origin.beganMillis() : statedMillis,
         isDated ? origin.liftedMillis() : liftedMillis,
+        attack.millis > newest.millis || renewsSooner(attack.millis, origin)
+            ? origin.renewedMillis()
+            : renewedMillis,
         clearMillis,
         waitingMillis);
+  }
+
+  /** Whether it is the newest quorum again, and is said to have been complete sooner. */
+  boolean renewsSooner(long quorumMillis, Origin origin) {
+    return quorumMillis == newest.millis
+        && origin.renewedMillis() != NEVER
+        && (renewedMillis == NEVER || origin.renewedMillis() < renewedMillis);
   }
 
   /**

@@ -128,7 +128,7 @@ final class PooledBlocks {
                 && held.quorumMillis > times.attackMillis()
                 && policy.lifts(prefix, held.quorumMillis));
     Shown before = isOver ? null : held;
-    Shown after = borneOut(prefix, times, liftedMillis, before, nowMillis);
+    Shown after = borneOut(prefix, times, policy, liftedMillis, before, nowMillis);
     note(withheld, prefix, before == null && after != null && mustWait(after));
     after = withheld.contains(prefix) ? null : after;
     boolean isDoubted =
@@ -150,7 +150,12 @@ final class PooledBlocks {
   }
 
   private @Nullable Shown borneOut(
-      Prefix prefix, QuorumTimes times, long liftedMillis, @Nullable Shown before, long nowMillis) {
+      Prefix prefix,
+      QuorumTimes times,
+      Interventions policy,
+      long liftedMillis,
+      @Nullable Shown before,
+      long nowMillis) {
     long endMillis = clock.doubt().latestEndMillis(times.attackMillis(), times.endMillis());
     Shown certified =
         times.blocksWith(times.attackMillis(), endMillis, nowMillis)
@@ -159,7 +164,7 @@ final class PooledBlocks {
                 times.attackMillis(),
                 endMillis,
                 before != null ? before.sinceMillis : Math.min(nowMillis, times.sinceMillis()),
-                Math.max(times.beganMillis(), liftedMillis + 1),
+                Math.max(times.beganMillis(prefix, policy), liftedMillis + 1),
                 false,
                 times.attackMillis() <= liftedMillis)
             : null;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.certification.Story.TARGET;
 import static repmesh.core.host.Timing.NEVER;
 
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,9 +16,12 @@ import repmesh.core.evidence.Stance;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
+import repmesh.core.policy.Interventions;
 import repmesh.core.policy.Operators;
 import repmesh.core.policy.PolicyChange;
+import repmesh.core.policy.SignedChange;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 /** A liar that claims first, or claims a renewal, cannot move a block across the pause. */
 class BlockOriginsTest {
@@ -29,8 +33,7 @@ class BlockOriginsTest {
   @ValueSource(booleans = {false, true})
   void theFirstClaimCannotDateAnOlderBlockInThePause(boolean statesADate) {
     loseHonestClaims();
-    long quorumMillis = story.mesh.nowMillis();
-    accuse();
+    long quorumMillis = accuse();
     story.await(Story::awaitsCertificate);
     pause();
     claim(quorumMillis, statesADate ? new Origin(story.mesh.nowMillis(), NEVER) : Origin.UNSTATED);
@@ -42,8 +45,7 @@ class BlockOriginsTest {
     long beforeMillis = story.mesh.nowMillis() - 1;
     pause();
     loseHonestClaims();
-    long quorumMillis = story.mesh.nowMillis();
-    accuse();
+    long quorumMillis = accuse();
     story.await(node -> node.stateOf(TARGET) == State.PAUSED);
     claim(quorumMillis, new Origin(beforeMillis, NEVER));
     assertStaysThenCertified(State.PAUSED, State.PAUSED);
@@ -53,8 +55,7 @@ class BlockOriginsTest {
   @Test
   void onceNoHonestClaimHasGotThroughForFiveSecondsALaterDateWillDo() {
     loseHonestClaims();
-    long quorumMillis = story.mesh.nowMillis();
-    accuse();
+    long quorumMillis = accuse();
     story.await(Story::awaitsCertificate);
     pause();
     story.mesh.run(5_000);
@@ -69,17 +70,83 @@ class BlockOriginsTest {
     long liftedMillis = story.mesh.nowMillis();
     pause();
     loseHonestClaims();
-    long quorumMillis = story.mesh.nowMillis();
-    accuse();
+    long quorumMillis = accuse();
     story.mesh.run(1_000);
     claim(quorumMillis, new Origin(story.mesh.nowMillis(), liftedMillis));
     assertStaysThenCertified(State.BLOCK, State.BLOCK);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRenewalCannotSayThatItWasCompleteBeforeALift(boolean isCertifiedAlready) {
+    long beganMillis = accuse();
+    story.await(Story::blocks);
+    if (!isCertifiedAlready) {
+      loseHonestClaims();
+    }
+    long quorumMillis = story.mesh.nowMillis();
+    accuseFrom(0);
+    SignedChange lift = liftSince(quorumMillis);
+    story.mesh.run(1_000);
+    accuseFrom(1);
+    story.mesh.run(3_000);
+    claim(quorumMillis, new Origin(beganMillis, NEVER, quorumMillis));
+    story.mesh.run(2_000);
+    operators.publish(lift);
+    assertStaysThenCertified(State.BLOCK, State.BLOCK);
+  }
+
+  @Test
+  @KnownBug("drafted-lift-misses-uncertified-blocks")
+  void aLiftThatOutwaitsTheEvidenceEndsABlockThatWasFirstClaimedAfterItsDate() {
+    loseHonestClaims();
+    SignedChange lift = liftSince(accuse());
+    story.mesh.run(1_000);
+    story.mesh.filter((_, _, _) -> true);
+    story.await(Story::blocks);
+    story.mesh.run(story.mesh.rules().memoryMillis() + 120_000);
+    operators.publish(lift);
+    story.await(node -> node.stateOf(TARGET) == State.NONE);
+  }
+
+  @Test
+  void aLiftEndsABlockOfAnEarlierVersionWhoseRenewalWasClaimedAfterIt() {
+    loseHonestClaims();
+    certifyWithNoOrigin(accuse());
+    long quorumMillis = accuse();
+    SignedChange lift = liftSince(quorumMillis);
+    story.mesh.run(1_000);
+    certifyWithNoOrigin(quorumMillis);
+    story.mesh.filter((_, _, _) -> true);
+    story.mesh.run(story.mesh.rules().memoryMillis() + 120_000);
+    operators.publish(lift);
+    story.await(node -> node.stateOf(TARGET) == State.NONE);
+  }
+
+  @Test
+  void aBlockOfAnEarlierVersionThatReturnedInAPauseStaysPaused() {
+    loseHonestClaims();
+    certifyWithNoOrigin(accuse());
+    SignedChange lift = draft(PolicyChange.LIFT, TARGET.toString());
+    story.mesh.run(1_000);
+    SignedChange pause = draft(PolicyChange.PAUSE, "*");
+    story.mesh.run(1_000);
+    certifyWithNoOrigin(accuse());
+    story.mesh.filter((_, _, _) -> true);
+    operators.publish(pause, lift);
+    story.await(node -> node.stateOf(TARGET) == State.PAUSED);
+    accuse();
+    story.always(10_000, node -> node.stateOf(TARGET) == State.PAUSED);
+  }
+
   @Test
   void aFindingReadsBackWithOrWithoutItsOrigin() {
     for (Origin origin :
-        List.of(Origin.UNSTATED, new Origin(7, NEVER), new Origin(1_900_000, 1_800_000))) {
+        List.of(
+            Origin.UNSTATED,
+            new Origin(7, NEVER),
+            new Origin(1_900_000, 1_800_000),
+            new Origin(7, NEVER, 1_000_000))) {
       Finding finding = new Finding.Quorum(Stance.ATTACK, TARGET, 1_000_000, 60_000, origin);
       assertThat(ByteReader.decode(ByteWriter.encode(finding::write), Finding::read))
           .isEqualTo(finding);
@@ -105,11 +172,24 @@ class BlockOriginsTest {
   }
 
   /** Too weakly for a block by a node's own sensor. */
-  private void accuse() {
+  private long accuse() {
+    long quorumMillis = story.mesh.nowMillis();
     for (int seat = 0; seat < 2; seat++) {
       story.mesh.node(seat).post(null, new Entry(Kind.ATTACK, TARGET, Category.SCAN, 79));
     }
     story.mesh.run(200);
+    return quorumMillis;
+  }
+
+  private void accuseFrom(int seat) {
+    story.mesh.node(seat).post(null, new Entry(Kind.ATTACK, TARGET, Category.SCAN, 79));
+    story.mesh.run(200);
+  }
+
+  private void certifyWithNoOrigin(long quorumMillis) {
+    claim(quorumMillis, Origin.UNSTATED);
+    story.mesh.run(2_000);
+    story.await(node -> node.core().decisions().isCertified(TARGET));
   }
 
   private void claim(long quorumMillis, Origin origin) {
@@ -126,10 +206,18 @@ class BlockOriginsTest {
   }
 
   private void pause() {
+    operators.publish(draft(PolicyChange.PAUSE, "*"));
+  }
+
+  private SignedChange liftSince(long millis) {
+    return draft(PolicyChange.LIFT, Interventions.SINCE + Instant.ofEpochMilli(millis));
+  }
+
+  private SignedChange draft(String kind, String subject) {
     long now = story.mesh.nowMillis();
-    var pause =
+    var change =
         new PolicyChange(
-            PolicyChange.PAUSE, "*", Operators.ALICE.key(), false, now, now + 600_000, 0, "", "");
-    operators.publish(operators.sign(pause, Operators.ALICE, Operators.BOB));
+            kind, subject, Operators.ALICE.key(), false, now, now + 7_200_000, 0, "", "");
+    return operators.sign(change, Operators.ALICE, Operators.BOB);
   }
 }

@@ -227,6 +227,27 @@ class InterventionsTest {
     assertAll(OLD, wasRenewedInItsSpan ? State.NONE : State.BLOCK);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLiftThatOutwaitsTheEvidenceGoesByTheVerdictsUpToItsDate(boolean wasRenewedInItsSpan) {
+    say(OLD, 79, 0, 1, 2);
+    long sinceMillis = mesh.nowMillis();
+    say(OLD, 79, 0, 1);
+    mesh.node(wasRenewedInItsSpan ? 2 : 1)
+        .post(null, new Entry(Kind.ATTACK, OLD, Category.SCAN, 79));
+    mesh.run(1);
+    SignedChange lift = liftSince(sinceMillis);
+    if (!wasRenewedInItsSpan) {
+      mesh.run(1_000);
+      say(OLD, 79, 3);
+    }
+    mesh.run(mesh.rules().memoryMillis() + 2 * MINUTE);
+    operators.publish(lift);
+    mesh.run(3_000);
+    restart(away);
+    assertAll(OLD, wasRenewedInItsSpan ? State.NONE : State.BLOCK);
+  }
+
   @Test
   void anOlderBlockThatIsLiftedInAPauseDoesNotReturnInIt() {
     accuseAll(OLD);
