@@ -50,7 +50,7 @@ class HashTablesTest {
           "its keys are this process's own: names in the code, objects, positions and nonces",
           """
           core.host.Diagnostics core.replication.Acknowledgements
-          core.host.AnswerWindow core.migration.OldMembers
+          core.migration.OldMembers
           node.Node node.api.EventStreams node.api.Exposition node.api.MetricsRoute
           node.api.StaticRoutes node.enforce.device.Nftables node.http.Json node.http.Problem
           node.http.Server node.logbook.Logbook node.net.PendingHandshakes

@@ -84,7 +84,8 @@ public final class ExportDecoder {
   }
 
   public void decode(Datagram datagram, Consumer<Sighting> out) {
-    if (repeats.has(datagram)) {
+    long hash = RepeatedDatagrams.hashOf(datagram);
+    if (repeats.has(hash + datagram.port() + 1, datagram.atMillis())) {
       return;
     }
     Export export;
@@ -94,6 +95,10 @@ public final class ExportDecoder {
       malformed++;
       String reason = e instanceof MalformedException ? e.getMessage() : "it is cut short";
       caveats.accept(datagram.exporter() + ": a datagram is dropped: " + reason);
+      return;
+    }
+    // Every port needs its templates, so a copy from another port is parsed all the same.
+    if (!export.records().isEmpty() && repeats.has(hash, datagram.atMillis())) {
       return;
     }
     Stream stream = streamOf(export.domain());

@@ -10,26 +10,30 @@ import repmesh.core.table.Salt;
  */
 final class RepeatedDatagrams {
   private static final Salt SALT = Salt.draw(new SecureRandom());
-  private static final int SLOTS = 1 << 17;
+  private static final int SLOTS = 1 << 18;
   private static final long LONGEST_DELAY_MILLIS = 10_000;
 
   private final long[] hashes = new long[SLOTS];
   private final long[] firstMillis = new long[SLOTS];
 
-  /** Notes it too. Its port is left out, since each relay on one host has its own. */
-  boolean has(Datagram datagram) {
+  /** Its port is left out, since each relay on one host has its own. */
+  static long hashOf(Datagram datagram) {
     ByteBuffer in = datagram.bytes().duplicate();
     long hash = SALT.mix(datagram.exporter().hash(SALT), in.remaining());
     while (in.hasRemaining()) {
       hash = SALT.mix(hash, in.remaining() >= Long.BYTES ? in.getLong() : in.get());
     }
+    return hash;
+  }
+
+  /** Notes it too. */
+  boolean has(long hash, long atMillis) {
     int slot = (int) hash & (SLOTS - 1);
-    if (hashes[slot] == hash
-        && Math.abs(datagram.atMillis() - firstMillis[slot]) <= LONGEST_DELAY_MILLIS) {
+    if (hashes[slot] == hash && Math.abs(atMillis - firstMillis[slot]) <= LONGEST_DELAY_MILLIS) {
       return true;
     }
     hashes[slot] = hash;
-    firstMillis[slot] = datagram.atMillis();
+    firstMillis[slot] = atMillis;
     return false;
   }
 }

@@ -160,6 +160,23 @@ class RelaysAndTunnelsTest {
   }
 
   @Test
+  void twoExportersOfOneHostWithTheSameTemplateBothKeepIt() {
+    ipfix(0, PLAIN);
+    port++;
+    ipfix(0, PLAIN);
+    assertThat(ipfix(0, syn())).hasSize(1);
+  }
+
+  @Test
+  void aCopyThatCouldNotBeReadHidesNoneThatCan() {
+    String flow = syn();
+    assertThat(ipfix(0, flow)).isEmpty();
+    port++;
+    ipfix(0, PLAIN);
+    assertThat(ipfix(0, flow)).hasSize(1);
+  }
+
+  @Test
   void aRestartShortlyBeforeTheSequenceWrapsEndsTheOldRate() {
     ipfix(-30_000, PLAIN + RATE);
     assertThat(ipfix(0, PLAIN + syn())).extracting(Flow::sampling).containsExactly(1);
