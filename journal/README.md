@@ -15,7 +15,7 @@ Line 3 of each page has its status and subject, as in `*Status: stands. Subject:
 
 Folders:
 
-- [`bugs/`](bugs/README.md) has a page for each bug. Those that are open today are in [the known issues](../docs/known-issues.md).
+- [`bugs/`](bugs/README.md) has a page for each bug. Those that are open today are in [the known issues](../README.md#known-issues).
 - `details/` has what the manual leaves out: [the protocol](details/protocol/README.md), [the sensor](details/sensor.md), [the enforcers](details/enforcers.md), [credibility](details/credibility.md), [the node](details/node.md), [formats](details/formats.md) and [the lab](details/lab.md).
 - [`second-core/`](second-core/README.md) has the second core's manual, with its runs.
 
@@ -284,6 +284,7 @@ Folders:
 **Testing**
 
 - [A second reading of changed tests](changed-tests-second-reading.md)
+- [Breaking the fixes of losses, liars and pauses](breaking-the-fixes-of-losses.md)
 - [Reading the changed tests again](reading-the-changed-tests-again.md)
 - [Reading the changed tests and limits](reading-the-changed-tests.md)
 - [Reading the tests a third time](reading-the-tests-a-third-time.md)

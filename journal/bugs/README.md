@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each: how it showed, its cause, the fix, its test and its cost. Those that are open today are in [the known issues](../../docs/known-issues.md).
+One file for each: how it showed, its cause, the fix, its test and its cost. Those that are open today are in [the known issues](../../README.md#known-issues).
 [The third core's](#of-the-third-core) come last.
 
 ## Of the first two cores
@@ -288,13 +288,17 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [blind-roster-sign: a second signer saw nothing of what it signed](blind-roster-sign.md)
 - [blind-sensor-looks-alive](blind-sensor-looks-alive.md)
 - [block-with-no-certificate](block-with-no-certificate.md)
+- [bouncer-deletes-by-id: ids began anew in each run](bouncer-deletes-by-id.md)
 - [bouncer-first-address](bouncer-first-address.md)
 - [bouncer-ignores-renewals](bouncer-ignores-renewals.md)
 - [bouncer-new-and-deleted](bouncer-new-and-deleted.md)
 - [bouncer-repeats-delay-blocks](bouncer-repeats-delay-blocks.md)
 - [bouncer-replicas-miss-bans](bouncer-replicas-miss-bans.md)
+- [bouncer-without-leases: lifts were forgotten after a lease](bouncer-without-leases.md)
+- [bridged-traffic-passes: a bridge forwards before prerouting](bridged-traffic-passes.md)
 - [broad-rule-accuses](broad-rule-accuses.md)
 - [burst-hides-all-scans](burst-hides-all-scans.md)
+- [burst-outranks-stronger-blocks: a block was evicted for a support that it had long ago](burst-outranks-stronger-blocks.md)
 - [burst-repeats-verdicts](burst-repeats-verdicts.md)
 - [busy-allowlist-is-not-read: a file that never rested was never read](busy-allowlist-is-not-read.md)
 - [busy-seat-ends-quorum-in-a-cut](busy-seat-ends-quorum-in-a-cut.md)
@@ -305,8 +309,10 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [cdn-accused-by-raw-rule](cdn-accused-by-raw-rule.md)
 - [Saving and counting votes made a late mesh later](certificates-cost-twice.md)
 - [A change during `roster publish` was voided in silence](change-during-roster-publish.md)
+- [check-passes-a-node-that-cannot-start](check-passes-a-node-that-cannot-start.md)
 - [claims-have-their-own-sync](claims-have-their-own-sync.md)
 - [A burst of blocks jammed thin links for good](claims-jam-thin-links.md)
+- [clock-step-stops-pooling](clock-step-stops-pooling.md)
 - [clocks-ahead](clocks-ahead.md)
 - [clocks-minutes-ahead](clocks-minutes-ahead.md)
 - [closed-log-disputed](closed-log-disputed.md)
@@ -325,6 +331,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [cut-vote](cut-vote.md)
 - [damaged-marks-silent: a founder that lost only its marks endorsed a forgery](damaged-marks-silent.md)
 - [dead-block-awaits-evidence](dead-block-awaits-evidence.md)
+- [dead-enforcer-leaves-node-ready: `/readyz` did not ask the enforcers](dead-enforcer-leaves-node-ready.md)
 - [A roster could put a seat in a denied network](deny-cuts-seats.md)
 - [deny-ends-allow](deny-ends-allow.md)
 - [deny-private](deny-private.md)
@@ -334,9 +341,11 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [disputed-outage-ends-policy](disputed-outage-ends-policy.md)
 - [disputed-outage-hides-watches](disputed-outage-hides-watches.md)
 - [download-from-high-port](download-from-high-port.md)
+- [drafted-lift-misses-waiting-renewals](drafted-lift-misses-waiting-renewals.md)
 - [drafted-pause-misses-a-watch](drafted-pause-misses-a-watch.md)
 - [A dropped draft set a node's rules](dropped-draft-sets-rules.md)
 - [Liars chose which outcomes count](echoed-errors-sink-honest-seat.md)
+- [One liar sank a seat by repeating all of a desk's confirmations](echoed-rights-sink-honest-seat.md)
 - [emptied-while-running: receipts for pages in a deleted file](emptied-while-running.md)
 - [empty-log-has-no-bookmark](empty-log-has-no-bookmark.md)
 - [ended-allow-hides-attack](ended-allow-hides-attack.md)
@@ -348,11 +357,13 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [eve-proto-006](eve-proto-006.md)
 - [events-differ-from-list](events-differ-from-list.md)
 - [events-miss-end-of-allow](events-miss-end-of-allow.md)
+- [evidence-fills](evidence-fills.md)
 - [expanded-lift-never-sent](expanded-lift-never-sent.md)
 - [expired-ack: a 200 for a verdict that counted nowhere](expired-ack.md)
 - [An expired entry held up the replacement of a key](expired-entry-bars-roster.md)
 - [extra-debtor-frees-all](extra-debtor-frees-all.md)
 - [fast-clock-drops-blocks](fast-clock-drops-blocks.md)
+- [fast-clock-frees-all-in-a-cut](fast-clock-frees-all-in-a-cut.md)
 - [feed-ends-allows-at-rebuilt-node](feed-ends-allows-at-rebuilt-node.md)
 - [feed-hangs-in-an-answer](feed-hangs-in-an-answer.md)
 - [feed-loses-lines-at-stop](feed-loses-lines-at-stop.md)
@@ -377,6 +388,9 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [followed-pipe-keeps-no-outbox](followed-pipe-keeps-no-outbox.md)
 - [force-after-expiry-loses-entries](force-after-expiry-loses-entries.md)
 - [force-after-expiry-never-ends](force-after-expiry-never-ends.md)
+- [force-again-is-refused](force-again-is-refused.md)
+- [force-ends-a-waiting-seats-log](force-ends-a-waiting-seats-log.md)
+- [force-with-a-lagging-survivor](force-with-a-lagging-survivor.md)
 - [forced-roster-unreadable](forced-roster-unreadable.md)
 - [forged-old-mark: a thief with most witnesses forged an old log at the upgrade](forged-old-mark.md)
 - [forged-scan-blocks-a-service](forged-scan-blocks-a-service.md)
@@ -401,6 +415,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [full-node-dies-at-start](full-node-dies-at-start.md)
 - [A policy full of changes refused the allow of everything](full-of-copies-refuses-emergency.md)
 - [A full policy refused the runbook's emergency steps](full-policy-bars-emergency.md)
+- [With the room for scores full, liars chose what was scored](full-room-scores-only-errors.md)
 - [full-table-stops-late-scoring](full-table-stops-late-scoring.md)
 - [future-stamp-holds-sweep](future-stamp-holds-sweep.md)
 - [Going back did not start](going-back-does-not-start.md)
@@ -420,6 +435,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [heal-ends-read-early](heal-ends-read-early.md)
 - [heal-pauses-older-block](heal-pauses-older-block.md)
 - [heal-stops-writes](heal-stops-writes.md)
+- [healed-node-enforces-paused-early](healed-node-enforces-paused-early.md)
 - [heard-liar-holds-lift](heard-liar-holds-lift.md)
 - [heard-page-bars-merge: the upgrade refused an honest node's heads](heard-page-bars-merge.md)
 - [hidden-quorum](hidden-quorum.md)
@@ -481,6 +497,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [lookup-outlives-outage](lookup-outlives-outage.md)
 - [lost-disk-hides-policy](lost-disk-hides-policy.md)
 - [lost-marks-forgotten: a second start forgot that the marks had been lost](lost-marks-forgotten.md)
+- [many-blocks-kill-every-node](many-blocks-kill-every-node.md)
 - [many-gaps-are-never-given-up](many-gaps-are-never-given-up.md)
 - [many-lifts-late](many-lifts-late.md)
 - [many-lifts-make-all-stale: lifts were admitted faster than they could be certified](many-lifts-make-all-stale.md)
@@ -520,6 +537,8 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [no-duration-is-an-instant](no-duration-is-an-instant.md)
 - [no-start-between-logs](no-start-between-logs.md)
 - [no-writes-in-partial-cut: a fresh node with few links could not write](no-writes-in-partial-cut.md)
+- [nodejs-bouncer-lapses: only one bouncer was known to skip renewals](nodejs-bouncer-lapses.md)
+- [nodejs-bouncer-skips-ipv6: a bouncer enforced no IPv6 range, and nothing said so](nodejs-bouncer-skips-ipv6.md)
 - [note-is-altered](note-is-altered.md)
 - [odd-name-stops-archiving: a file's name on the archive disk stopped all archiving](odd-name-stops-archiving.md)
 - [offers-expire-unasked](offers-expire-unasked.md)
@@ -641,6 +660,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [restart-forgets-old-votes](restart-forgets-old-votes.md)
 - [restart-forgets-traces](restart-forgets-traces.md)
 - [restart-gives-old-until](restart-gives-old-until.md)
+- [restart-in-a-cut-drops-blocks](restart-in-a-cut-drops-blocks.md)
 - [restart-in-burst-runs-out-of-memory](restart-in-burst-runs-out-of-memory.md)
 - [restart-sweeps-too-soon](restart-sweeps-too-soon.md)
 - [restart-takes-untold-for-told](restart-takes-untold-for-told.md)
@@ -706,6 +726,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [slow-catch-up-at-size: a node that had been slow for 15 s stayed stale for most of a minute](slow-catch-up-at-size.md)
 - [slow-clock-revives-local](slow-clock-revives-local.md)
 - [slow-final-before-a-fork: the pages before a fork took minutes to turn final](slow-final-before-a-fork.md)
+- [slow-interventions](slow-interventions.md)
 - [Nodes that were short of CPU still signed pages too often](slow-pages-too-close.md)
 - [slow-reads-freeze-node: one read of a log stopped a node with a slow disk](slow-reads-freeze-node.md)
 - [slow-receipts-stop-checks: a slow witness escaped the spot checks](slow-receipts-stop-checks.md)
@@ -742,6 +763,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [syslog-loses-lines](syslog-loses-lines.md)
 - [syslog-repeats-for-ever](syslog-repeats-for-ever.md)
 - [A collector that resets idle connections got every line for ever](syslog-reset-repeats.md)
+- [taxii-drops-revocations: revocations were trimmed before anyone could fetch them](taxii-drops-revocations.md)
 - [taxii-filter-hangs-api](taxii-filter-hangs-api.md)
 - [taxii-ids-change-at-restart](taxii-ids-change-at-restart.md)
 - [taxii-revokes-live-blocks](taxii-revokes-live-blocks.md)
@@ -776,6 +798,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [upgrade-hides-pages-before-split: after the upgrade, the entries before a split stayed unreadable](upgrade-hides-pages-before-split.md)
 - [upgrade-losses](upgrade-losses.md)
 - [An upgrade waited for the founders](upgrade-needs-founders.md)
+- [upgrade-revives-lifted-blocks](upgrade-revives-lifted-blocks.md)
 - [An upgrade shortened blocks](upgrade-shortens-blocks.md)
 - [An upgrade after new keys waited for every seat](upgrade-stale-after-new-keys.md)
 - [upgrade-stays-stale: no way out for a block that came during the stop](upgrade-stays-stale.md)

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailure.class)
 public @interface KnownBug {
-  /** The bug's id in docs/known-issues.md. */
+  /** The bug's id in the README's known issues. */
   String value();
 
   /** Of a parameterized test, the first arguments of the cases that fail. By default all do. */
