@@ -20,6 +20,8 @@
 11. **Run 9 again, with its cures and nine nodes to a machine.** Does a mesh of 2,000 keep its promises when it has a third more CPU? What does its node cost when it is not starved, and so what would one of 3,000?
 12. **3,000 nodes on 255 machines,** with pages 1.5 s apart and a lower rate, unless run 11 shows that they would collapse. Do they start, and do they keep their promises in the burst?
 13. **1,000 nodes on the defaults,** on the best 200 of those machines, with outages if the budget holds them. Run 7 failed only at its slowest nodes. Does hearing the votes first cure that?
+14. **Two small machines, 10 nodes.** The mesh is now planned for the machines that have reported, so that none is waited for. Does that sequence work unattended, and bring back each node's log and metrics?
+15. **500 nodes on 72 machines,** at `514f5c06`. Its fixes sync before each vote, and size claims and answers by the link. None has met more than 50 real nodes, and a hundred fill 32 cores. Did they add work that grows with the mesh? And where does an item's time go among real peers, where it costs 250 µs and not the rig's 95?
 
 ## Method
 
