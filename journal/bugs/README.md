@@ -507,6 +507,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [A flow that moved to another router was not counted for two minutes](moved-flow-waits.md)
 - [mtr-is-a-scan](mtr-is-a-scan.md)
 - [narrow-detour](narrow-detour.md)
+- [negative-count-of-ended-blocks](negative-count-of-ended-blocks.md)
 - [network-called-allowed](network-called-allowed.md)
 - [never-fresh](never-fresh.md)
 - [never-repaired](never-repaired.md)

@@ -49,8 +49,10 @@ public final class Chronicle {
   }
 
   private void summarise(Survey survey, long blocksBegun) {
-    long begun = blocksBegun - begunBefore;
-    long ended = begun - (survey.blocks() - heldBefore);
+    long growth = survey.blocks() - heldBefore;
+    // Older blocks that a node takes over, or that an allow's end uncovers, are not counted as new.
+    long begun = Math.max(blocksBegun - begunBefore, growth);
+    long ended = begun - growth;
     boolean due = Math.abs(survey.atMillis() - summaryAtMillis) >= SUMMARY_MILLIS;
     if (due && begun + ended > 0) {
       log.info("blocks: {} began, {} ended, {} held", begun, ended, survey.blocks());

@@ -45,6 +45,12 @@ final class ChronicleTest {
             "INFO blocks: 400000 began, 1 ended, 400000 held");
   }
 
+  @Test
+  void blocksThatAJoiningNodeTakesOverCountAsBegun() {
+    chronicle.note(Surveys.of(100_000, 3_703, List.of(WELL)), 3_235);
+    assertThat(lines.take()).containsExactly("INFO blocks: 3703 began, 0 ended, 3703 held");
+  }
+
   private List<String> note(List<Roll.Seat> seats) {
     chronicle.note(Surveys.of(0, 0, seats), 0);
     return lines.take();
