@@ -47,6 +47,8 @@ A tenth of the seats collude and are `--selfish`, and a guest joins for every fi
 | 11 | `7f1aa480` | 2,000, 227 of 255; gap 1.25 s, rate 20 | 5.3; 7.5 | 2.8 | 0.46 | **broken, narrowly:** 3 lifts of the warm-up took over 10 s, at `stale` nodes | 97 to start, 193 |
 | 12 | `7f1aa480` | **3,000,** 250 of 255; gap 1.5 s, rate 10, warm-up 40 s | 32; 44 | 30 | 0.45, all there was | **broken:** 1,255 late blocks, 8 missing, 40 false, 30 late lifts, 100,468 entries never acknowledged | 286 lost, 192 |
 | 13 | | 1,000 on the defaults | | | | **not run:** the budget was gone | |
+| 14 | `514f5c06` | 10, 2; 20 s | 0.26; 0.39 | 0.29 | 0.29 | kept, at the second try. In the first the copy took itself for out of date, and tried to build | 0.6 |
+| 15 | `514f5c06` | 500, 72 | 4.6; 9.7 | 2.7 | 0.69 | **broken:** 7 late blocks and 2 late lifts, at one `stale` node | 58 |
 
 Counted from the 200, no breach of runs 2 and 4 was at a node that said `fresh`. That count is a lower bound: a node that takes over 3 s to give its status counts as not fresh. [Where run 4's time went](where-the-time-goes.md).
 
@@ -137,6 +139,17 @@ These are from the nodes of ten hosts. The load ends at second 102, and the rate
 **I lost 286 core-hours, and run 13 with them.** The first try needed all 255 machines, and they never all reported that they were ready. Why is not known. My script then waited for eight minutes, where it should have given up in seconds. What was left held only one run, with a warm-up of 40 s in place of 100. So its timed minute has more cold code than run 11's.
 
 **No outage was played above one machine after run 6,** and no run of this code on the defaults had over 100 nodes.
+
+## Run 15: five hundred nodes after the fixes
+
+**The fixes had doubled a node's cost, and no test had shown it.** From second 60 of the load, a third of a node's CPU went to single confirmers' opinions. That work grows with the confirmers of a prefix and with the node's age, so small and short runs hide it. [The table](where-the-time-goes.md#five-hundred-nodes-after-the-fixes-514f5c06).
+
+- The syncs before votes cost nothing that could be seen: the median node endorsed a claim 2 ms after it heard it.
+- Half of the machines were `fresh` 15 s after their start, and the last after 32 s.
+- 1% of the posts got a 503 at first, over half of them at one busy node of the slowest machine. All were acknowledged in the end.
+- In the first 20 s of load the compilers took 258 mcore of 577, in spite of the trained profiles.
+
+Six nodes had a profiler. No machine was left out.
 
 ## What changed between runs 9 and 11
 

@@ -326,3 +326,72 @@ Cores of the mean node, by thread: core 0.295, disk 0.033, GC Thread 0.029, C2 C
 | The first load costs a third more than the steady one | 0.63 core against 0.46 among 2,000, and nearly all `stale` for some seconds | Compile before the load; settle guests in batches |
 | A late mesh saves less than it should | Among 3,000 it heard half the items for the same CPU, held 250 links, and took the second path for its posts | Receipts in the heartbeat, which would end their route |
 | 2,048 cores leave a node 0.45, and some hosts far less | The tables above | More machines: 3,000 nodes at this rate need about 3,000 cores |
+
+## Five hundred nodes after the fixes: `514f5c06`
+
+[Run 15](large-runs.md#run-15-five-hundred-nodes-after-the-fixes), seed 2027, on 72 machines, with trained profiles. The limit is 65 ms for the wire and 40 for two waits for an item: about 0.11 s.
+**The typical block took 4.6 s and the p99 9.7 s, which is 90 times the limit.** Seven blocks and two lifts took over 10 s, at one `stale` node, so the run failed.
+
+| ms from when the deciding verdict was due | typical of 213 blocks: half of the nodes | 90% | the last | slowest 1% (3): half | 90% | the last |
+|---|--:|--:|--:|--:|--:|--:|
+| the deciding verdict is at its node's core | 88 |  |  | 116 |  |  |
+| its page is signed | 289 |  |  | 295 |  |  |
+| its page is synced and sent | 302 |  |  | 307 |  |  |
+| quorum found | 565 | 826 | 4703 | 714 | 998 | 9623 |
+| claim heard | 802 | 931 | 2023 | 782 | 950 | 2717 |
+| endorsed | 804 | 974 | 4602 | 789 | 974 | 9623 |
+| endorsement signed in a heartbeat | 1050 | 1280 | 4602 | 1050 | 1299 | 9623 |
+| certificate complete | 1431 | 1580 | 4703 | 1405 | 1541 | 9623 |
+| `block` read by the driver | 1448 | 1622 | 4755 | 1418 | 1572 | 9861 |
+
+Of all timed blocks, the typical took 4646 ms to the last node, and the p99 9709 ms. The typical verdict took 1256 ms to be acknowledged, and the p99 2733 ms.
+
+| a node's time | mean | median | p90 | max |
+|---|--:|--:|--:|--:|
+| the core's thread: computing | 48.8% | 49.3% | 54.5% | 58.0% |
+| in the kernel, as to send and receive | 4.6% | 4.6% | 5.2% | 6.0% |
+| waiting for a CPU | 24.0% | 22.9% | 36.9% | 46.1% |
+| waiting for the disk | 0.0% | 0.0% | 0.0% | 0.0% |
+| idle, waiting for timers and peers | 22.7% | 21.0% | 35.5% | 41.8% |
+| all threads, in cores: computing | 0.602 | 0.603 | 0.666 | 0.739 |
+| in the kernel | 0.086 | 0.086 | 0.097 | 0.11 |
+| threads waiting for a CPU | 0.582 | 0.542 | 0.918 | 1.426 |
+| threads waiting for the disk | 0.188 | 0.152 | 0.392 | 0.929 |
+
+Cores of the mean node, by thread: core 0.535, disk 0.028, C2 CompilerThre 0.027, api 0.023, GC Thread 0.02, worker 0.018, disk-read 0.01, G1 Conc 0.008.
+
+| a host's time | mean | median | p90 | max |
+|---|--:|--:|--:|--:|
+| user | 56.4% | 56.1% | 63.8% | 72.7% |
+| system | 14.2% | 14.1% | 15.3% | 17.8% |
+| interrupts | 2.7% | 2.7% | 2.9% | 3.4% |
+| steal | 9.2% | 5.9% | 22.9% | 43.2% |
+| iowait | 1.2% | 1.2% | 1.5% | 2.0% |
+| idle | 16.3% | 16.1% | 25.8% | 33.9% |
+| a task waits for a CPU | 39.4% | 38.4% | 52.5% | 59.4% |
+| for the disk | 8.8% | 7.5% | 14.8% | 21.0% |
+| for memory | 0.0% | 0.0% | 0.0% | 0.0% |
+| driver, cores | 0.197 | 0.193 | 0.24 | 0.303 |
+| probe, µs | 1719.667 | 1658 | 1990 | 2591 |
+| nodes | 6.944 | 7 | 7 | 8 |
+
+| nodes most often last | of the blocks | ms behind the median node: found, claimed, certified, read | probe, µs | core computing | in the kernel | waiting for a CPU | threads on disk | own entries/s | Mbit/s in | out | struck, s | not fresh, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| sensor-356 | 31.0% | 4988, 1765, 4014, 4198 | 2034 | 28.2% | 4.1% | 46.1% | 0.311 | 463 | 10.868 | 3.291 | 0 | 4.423 |
+| sensor-357 | 29.6% | 4370, 914, 3212, 3249 | 2034 | 29.5% | 4.1% | 43.4% | 0.619 | 59 | 11.706 | 5.723 | 0 | 1.132 |
+| sensor-355 | 7.5% | 4954, 728, 4096, 4208 | 2034 | 25.6% | 4.5% | 45.1% | 0.595 | 91 | 13.143 | 2.915 | 0 | 0 |
+| sensor-358 | 6.6% | 2717, 784, 1956, 2001 | 2034 | 28.8% | 4.6% | 43.2% | 0.929 | 76 | 10.858 | 3.009 | 0 | 1.182 |
+| sensor-354 | 5.6% | 2594, 143, 1964, 2039 | 2034 | 29.9% | 4.2% | 43.2% | 0.611 | 149 | 12.175 | 3.36 | 0 | 0 |
+| the median node |  |  | 1674 | 49.3% | 4.6% | 22.9% | 0.152 | 127 | 15.662 | 16.254 | 0 | 0 |
+
+| hosts most often last | of the blocks | ms behind the median node: found, claimed, certified, read | user | system | interrupts | steal | iowait | idle | a task waits for a CPU | for the disk | for memory | driver, cores | probe, µs | nodes |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| host 70 | 82.2% | 4617, 1123, 3418, 3616 | 36.1% | 12.1% | 2.2% | 43.2% | 1.2% | 5.2% | 59.4% | 21.0% | 0.0% | 0.303 | 2034 | 7 |
+| host 25 | 3.3% | 187, 115, 493, 662 | 66.5% | 16.4% | 3.0% | 4.0% | 1.0% | 9.2% | 56.6% | 10.4% | 0.0% | 0.268 | 2040 | 8 |
+| host 67 | 2.8% | 1289, 151, 720, 732 | 41.9% | 12.7% | 2.1% | 34.8% | 1.4% | 7.1% | 53.6% | 18.7% | 0.0% | 0.217 | 1711 | 7 |
+| host 37 | 2.8% | 117, 35, 609, 611 | 54.1% | 15.0% | 2.6% | 21.3% | 1.2% | 5.9% | 55.2% | 18.4% | 0.0% | 0.219 | 1847 | 8 |
+| host 17 | 2.3% | 1103, 54, 705, 731 | 54.8% | 16.6% | 2.8% | 16.3% | 1.3% | 8.2% | 52.7% | 15.2% | 0.0% | 0.267 | 2117 | 7 |
+| the median host |  |  | 56.1% | 14.1% | 2.7% | 5.9% | 1.2% | 16.1% | 38.4% | 7.5% | 0.0% | 0.193 | 1658 | 7 |
+
+- **Up to the 90%, the machines were busy, with a regression.** A node took 0.69 core, where run 5's took 0.33 at a longer gap. Of a profile's 617 mcore, 196 went to working out single confirmers' opinions again and again, which the fixes for liars had made dearer. Hearing relayed items took 85, and ticks 57.
+- **The tail is two thirds of the time, and was one machine.** Its host withheld 43% of the CPU, and it was last for 82% of the blocks. Its nodes heard a claim after 2 s, but had the certificate no sooner than their own tally.
