@@ -97,6 +97,23 @@ final class Confirmers {
     }
   }
 
+  /** The seats that confirmed the outcome in that span, and have a rough say. */
+  int[] withASay(Stance stance, long fromMillis, long untilMillis, Seats seats) {
+    int first = stance == Stance.ATTACK ? firstFrom(ATTACK) : 0;
+    int end = stance == Stance.ATTACK ? count : firstFrom(ATTACK);
+    int[] found = new int[end - first];
+    int size = 0;
+    for (int i = first; i < end; i++) {
+      long stampMillis = packed[i] & STAMP_MASK;
+      found[size] = seatAt(i);
+      size +=
+          stampMillis >= fromMillis && stampMillis < untilMillis && seats.roughSay(seatAt(i)) > 0
+              ? 1
+              : 0;
+    }
+    return size == found.length ? found : Arrays.copyOf(found, size);
+  }
+
   void dropBefore(long millis, IntConsumer droppedSeat) {
     int kept = 0;
     for (int i = 0; i < count; i++) {

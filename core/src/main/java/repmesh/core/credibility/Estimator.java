@@ -86,7 +86,7 @@ final class Estimator {
     confirmations = ofConfirmations.ledger();
     outcomes =
         new Outcomes(table, evidence, oldVerdicts, quorums, this::scorer, this::rescored, salt);
-    opinions = new Opinions(table, evidence, outcomes, this::credit, seats, salt, nowMillis);
+    opinions = new Opinions(table, evidence, outcomes, new Credits(), seats, salt, nowMillis);
     nextToQueue = table.first();
     for (int ran : certified.minutesFrom(Minutes.firstOpen(horizonMillis))) {
       meshRanIn(Math.min(ran, Minutes.of(nowMillis)));
@@ -251,9 +251,17 @@ final class Estimator {
     };
   }
 
-  private void credit(int seat, int slot, int count) {
-    ScoredClaims.Scorer scorer = phase == Phase.LIVE ? verdicts::add : ofVerdicts.scorer(NEVER);
-    scorer.add(Score.right(seat, Stance.ATTACK, slot), ScoredClaims.UNSHARED, count);
+  private final class Credits implements Opinions.Creditor {
+    @Override
+    public void add(int seat, int slot, int count) {
+      ScoredClaims.Scorer scorer = phase == Phase.LIVE ? verdicts::add : ofVerdicts.scorer(NEVER);
+      scorer.add(Score.right(seat, Stance.ATTACK, slot), ScoredClaims.UNSHARED, count);
+    }
+
+    @Override
+    public boolean hasOldDebt(int seat) {
+      return verdicts.hasOldDebt(seat);
+    }
   }
 
   private void rescored(Prefix prefix) {

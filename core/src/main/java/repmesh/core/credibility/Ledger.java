@@ -43,6 +43,9 @@ final class Ledger {
   /** The reporters whose right claims have changed since the last total. */
   private final BitSet withNewRights = new BitSet();
 
+  /** The seats that have a correction in an open slot. */
+  private final BitSet corrected = new BitSet();
+
   /** The slot of the last right claim, which is open. Most come by the thousand. */
   private int lastSlot = -1;
 
@@ -108,6 +111,7 @@ final class Ledger {
   void correct(int seat, int minute, int amount) {
     if (amount != 0) {
       change(minute * Slots.PER_MINUTE + Slots.NEAR).corrections.put(seat, amount);
+      corrected.set(seat);
     }
   }
 
@@ -122,6 +126,9 @@ final class Ledger {
               !Reporter.isGuest(it) && closed.get(it).debt() + closed.get(it).gain() == 0);
       open.headMap(firstOpen).keySet().forEach((int slot) -> rights.takeFrom(openRights, slot));
       open.headMap(firstOpen).clear();
+      corrected.clear();
+      open.values()
+          .forEach(slot -> slot.corrections.keySet().forEach((IntConsumer) corrected::set));
       claims.values().forEach(each -> each.closeBefore(firstOpen));
       rights.dropBefore(firstOpen - Slots.NEAR);
     }
@@ -140,6 +147,11 @@ final class Ledger {
 
   int debt(int seat) {
     return balances.containsKey(seat) ? balances.get(seat).debt() : 0;
+  }
+
+  /** Whether closed slots or a correction may have left it any. This needs no total. */
+  boolean hasOldDebt(int seat) {
+    return closed.containsKey(seat) || corrected.get(seat);
   }
 
   /** The part of a debt that no open error can account for. */

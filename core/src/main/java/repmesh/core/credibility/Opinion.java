@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import repmesh.core.credibility.TrimmedCount.Claim;
@@ -27,42 +26,17 @@ final class Opinion {
   /** So many pairs of a claim and a confirmer are passed at the cost of one claim. */
   private static final int STEPS_PER_WORK = 32;
 
+  /** How often a pair is passed in all. */
+  private static final long STEPS_PER_PAIR = 8;
+
   private static final int FREE_ERRORS = Debt.FREE / Debt.ERROR;
   private static final int RIGHT = Debt.ERROR / Debt.RIGHTS_PER_ERROR;
 
-  /** Some of the seat's claims: each a prefix, and a place among its claims. */
-  private static final class Listed {
-    SparseClaims[] prefixes = {};
-    int[] places = {};
-    int size;
-
-    void add(SparseClaims prefix, int place) {
-      if (size == places.length) {
-        dropReplaced();
-      }
-      prefixes[size] = prefix;
-      places[size++] = place;
-    }
-
-    /** Leaves room for half as many again. */
-    void dropReplaced() {
-      int kept = 0;
-      for (int i = 0; i < size; i++) {
-        prefixes[kept] = prefixes[i];
-        places[kept] = places[i];
-        kept += prefixes[i].isReplaced() ? 0 : 1;
-      }
-      size = kept;
-      prefixes = Arrays.copyOf(prefixes, size + size / 2 + 8);
-      places = Arrays.copyOf(places, prefixes.length);
-    }
-  }
-
   private final int seat;
   private final UnscoredConfirmers unscored;
-  private final Listed wrong = new Listed();
-  private final Listed right = new Listed();
-  private final Listed byQuorum = new Listed();
+  private final ListedClaims wrong = new ListedClaims();
+  private final ListedClaims right = new ListedClaims();
+  private final ListedClaims byQuorum = new ListedClaims();
 
   /** By slot, the right claims that have been set against the errors that quorums found. */
   private Int2IntMap credits = Int2IntMaps.EMPTY_MAP;
@@ -87,7 +61,7 @@ final class Opinion {
     return debt;
   }
 
-  /** Whether right claims can change the debt. */
+  /** Whether more right claims can change the debt or the {@link #credits}. */
   boolean isSuspect() {
     return isSuspect;
   }
@@ -110,9 +84,8 @@ final class Opinion {
     byQuorum.add(prefix, place);
   }
 
-  /** Whether right claims can change the {@link #credits}. */
   boolean hasQuorumErrors() {
-    return byQuorum.size > 0;
+    return !byQuorum.isEmpty();
   }
 
   Int2IntMap credits() {
@@ -130,17 +103,19 @@ final class Opinion {
    * Returns the work done.
    *
    * @param ran the minutes in which the mesh ran. A debt falls in no other
+   * @param owesQuorums whether credits could repay a debt that no open error accounts for
    */
   long update(
       int nextClosedMinute,
       SlotCounts byQuorums,
       IntSortedSet ran,
       Seats seats,
-      TrimmedCount trimmed) {
+      TrimmedCount trimmed,
+      boolean owesQuorums) {
     // The fleet's alert lasts only while its minutes are open.
     int fromSlot =
         (seat == SparseClaims.FLEET ? nextClosedMinute + 3 : firstMinute()) * Slots.PER_MINUTE;
-    var reckoning = new Reckoning(fromSlot, byQuorums, ran, seats, trimmed);
+    var reckoning = new Reckoning(fromSlot, byQuorums, ran, seats, trimmed, owesQuorums);
     if (nextClosedMinute > closedMinute) {
       closedDebt = reckoning.debtAt(nextClosedMinute);
       closedMinute = nextClosedMinute;
@@ -151,7 +126,7 @@ final class Opinion {
     }
     credits = reckoning.credits;
     debt = reckoning.debtAt(Integer.MAX_VALUE - 1);
-    isSuspect = debt > 0 || !reckoning.erredMinutes.isEmpty();
+    isSuspect = debt > 0 || !reckoning.erredMinutes.isEmpty() || reckoning.needsCredits;
     return reckoning.work / STEPS_PER_WORK;
   }
 
@@ -172,6 +147,7 @@ final class Opinion {
     final List<Claim> errorsStoodBy = new ArrayList<>();
 
     boolean isAnyMadeGoodByItsConfirmer;
+    boolean needsCredits;
 
     /** By minute, in right claims. */
     final Int2IntOpenHashMap spare = new Int2IntOpenHashMap(0);
@@ -179,13 +155,25 @@ final class Opinion {
     long work;
 
     Reckoning(
-        int fromSlot, SlotCounts byQuorums, IntSortedSet ran, Seats seats, TrimmedCount trimmed) {
+        int fromSlot,
+        SlotCounts byQuorums,
+        IntSortedSet ran,
+        Seats seats,
+        TrimmedCount trimmed,
+        boolean owesQuorums) {
       this.ran = ran;
       this.seats = seats;
       this.trimmed = trimmed;
       errors = collect(true, fromSlot);
-      List<Claim> confirmed = hasQuorumErrors() ? collect(false, fromSlot) : List.of();
-      if (hasQuorumErrors()) {
+      if (hasQuorumErrors()
+          && !owesQuorums
+          && closedDebt + certifiedDebt == 0
+          && areAllMadeGoodBy(byQuorums, fromSlot)) {
+        return;
+      }
+      needsCredits = hasQuorumErrors();
+      List<Claim> confirmed = needsCredits ? collect(false, fromSlot) : List.of();
+      if (needsCredits && !(confirmed.isEmpty() && unscored.isEmpty())) {
         countRights(confirmed);
         setRightsAgainstQuorums(confirmed, fromSlot);
       }
@@ -196,22 +184,37 @@ final class Opinion {
       } else if (closedDebt + certifiedDebt == 0) {
         return;
       }
-      if (!hasQuorumErrors()) {
+      if (!needsCredits) {
         confirmed = collect(false, fromSlot);
         countRights(confirmed);
       }
       setOwnRightsAgainstErrors(confirmed);
-      byQuorums
-          .slots()
-          .filter(slot -> slot >= fromSlot)
-          .forEach(slot -> quorumRights.addTo(slot, byQuorums.get(slot, seat)));
+      byQuorums.of(seat, fromSlot).forEach(quorumRights::addTo);
       quorumRights.forEach(rights::addTo);
       work += (long) STEPS_PER_WORK * rights.size();
-      takeWhatQuorumErrorsUse(quorumRights);
-      takeWhatQuorumErrorsUse(rights);
+      var _ = makeGood(quorumRights);
+      var _ = makeGood(rights);
       rights.forEach((int slot, int count) -> spare.addTo(slot / Slots.PER_MINUTE, count));
       counted.forEach((int slot, int count) ->
           spare.addTo(slot / Slots.PER_MINUTE, -count * Debt.RIGHTS_PER_ERROR));
+    }
+
+    /**
+     * Whether the right claims that quorums found make good all that anyone has found wrong. The
+     * seat then owes nothing, whoever confirmed what, and that is the usual honest seat.
+     */
+    boolean areAllMadeGoodBy(SlotCounts byQuorums, int fromSlot) {
+      Int2IntOpenHashMap left = byQuorums.of(seat, fromSlot);
+      work += (long) STEPS_PER_WORK * left.size();
+      errors.forEach(error -> left.addTo(error.slot(), -Debt.RIGHTS_PER_ERROR));
+      if (left.values().intStream().asLongStream().sum() < 0) {
+        return false;
+      }
+      for (QuorumError error : byQuorum.quorumErrors(fromSlot, seats)) {
+        work += STEPS_PER_WORK;
+        left.addTo(error.claim().slot(), error.isShared() ? -Debt.RIGHTS_PER_ERROR : 0);
+      }
+      return makeGood(left);
     }
 
     /**
@@ -219,14 +222,8 @@ final class Opinion {
      * error that is left without a quorum counts as if liars had not repeated it.
      */
     void setRightsAgainstQuorums(List<Claim> confirmed, int fromSlot) {
-      var found = new ArrayList<QuorumError>();
-      for (int i = 0; i < byQuorum.size; i++) {
-        if (!byQuorum.prefixes[i].isReplaced()) {
-          found.add(byQuorum.prefixes[i].errorAt(byQuorum.places[i], seats));
-          work += STEPS_PER_WORK + 3L * found.getLast().claim().confirmers().length;
-        }
-      }
-      found.removeIf(error -> error.claim().slot() < fromSlot);
+      List<QuorumError> found = byQuorum.quorumErrors(fromSlot, seats);
+      found.forEach(error -> work += STEPS_PER_WORK + 3L * error.claim().confirmers().length);
       found.sort(QuorumError.ORDER);
       // Later ones would be taken back while they are open, when the error is forgotten.
       var erred = new IntAVLTreeSet(found.stream().mapToInt(it -> it.claim().slot()).toArray());
@@ -247,7 +244,7 @@ final class Opinion {
     }
 
     void setOwnRightsAgainstErrors(List<Claim> confirmed) {
-      var own = new OwnRights(confirmed, unscored, Slots.NEAR);
+      var own = new OwnRights(confirmed, unscored, Slots.NEAR, seats);
       for (Claim error : errors) {
         int[] rest = own.standingBy(error);
         own.useFor(error);
@@ -259,17 +256,24 @@ final class Opinion {
       }
     }
 
-    /** A slot that lacks right claims for its quorums' errors has taken them from those near it. */
-    void takeWhatQuorumErrorsUse(Int2IntOpenHashMap bySlot) {
-      for (int slot : new IntAVLTreeSet(bySlot.keySet())) {
-        int lacking = Math.max(0, -bySlot.get(slot));
+    /**
+     * A slot that lacks right claims for its errors takes them from those near it. Tells whether
+     * there were enough.
+     */
+    boolean makeGood(Int2IntOpenHashMap bySlot) {
+      boolean areEnough = true;
+      for (int slot :
+          bySlot.keySet().intStream().filter(it -> bySlot.get(it) < 0).sorted().toArray()) {
+        int lacking = -bySlot.get(slot);
         bySlot.addTo(slot, lacking);
         for (int near = slot - Slots.NEAR; lacking > 0 && near <= slot + Slots.NEAR; near++) {
           int taken = Math.clamp(bySlot.get(near), 0, lacking);
           bySlot.addTo(near, -taken);
           lacking -= taken;
         }
+        areEnough &= lacking == 0;
       }
+      return areEnough;
     }
 
     /** At the end of that minute. The newest window goes first, as it mostly outweighs the rest. */
@@ -345,18 +349,10 @@ final class Opinion {
     }
 
     List<Claim> collect(boolean areWrong, int fromSlot) {
-      var claims = new ArrayList<Claim>();
-      Listed listed = areWrong ? wrong : right;
-      for (int i = 0; i < listed.size; i++) {
-        work += STEPS_PER_WORK / 4;
-        if (!listed.prefixes[i].isReplaced()) {
-          Claim claim = listed.prefixes[i].at(listed.places[i], areWrong, seats);
-          work += STEPS_PER_WORK + 3L * claim.confirmers().length;
-          if (claim.slot() >= fromSlot && claim.confirmers().length > 0) {
-            claims.add(claim);
-          }
-        }
-      }
+      ListedClaims listed = areWrong ? wrong : right;
+      work += (long) STEPS_PER_WORK * listed.toLookAt(seats);
+      List<Claim> claims = listed.confirmed(areWrong, fromSlot, seats);
+      claims.forEach(claim -> work += STEPS_PER_PAIR * claim.confirmers().length);
       claims.sort(areWrong ? Claim.ORDER : Comparator.comparingInt(Claim::slot));
       return claims;
     }

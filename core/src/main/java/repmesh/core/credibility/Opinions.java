@@ -27,9 +27,13 @@ final class Opinions {
   /** In a large mesh a quorum takes seconds to form, and then leaves single seats nothing. */
   private static final long PATIENCE_MILLIS_PER_LIAR = 4;
 
-  /** Takes right claims that single seats have confirmed, or with a negative count gives back. */
+  /** The ledger of the errors that quorums have found. */
   interface Creditor {
+    /** Takes right claims that single seats have confirmed, or with a negative count gives back. */
     void add(int seat, int slot, int count);
+
+    /** Whether the seat may have a debt that no error of an open slot accounts for. */
+    boolean hasOldDebt(int seat);
   }
 
   private final ConfirmationTable table;
@@ -49,7 +53,7 @@ final class Opinions {
   /** The right claims that quorums found, and their errors leave over. */
   private final SlotCounts byQuorums = new SlotCounts();
 
-  /** The seats whose debts right claims can change. */
+  /** The seats whose debts or credits more right claims can change. */
   private final BitSet suspects = new BitSet();
 
   private final IntSortedSet ran = new IntAVLTreeSet();
@@ -119,7 +123,8 @@ final class Opinions {
     if (count > byQuorums.get(slot, SparseClaims.FLEET)) {
       var _ = byQuorums.add(slot, SparseClaims.FLEET, 1);
     }
-    if (suspects.get(Score.seat(score))) {
+    if (suspects.get(Score.seat(score))
+        || (rights < 0 && of(Score.seat(score)).hasQuorumErrors())) {
       outdated.putIfAbsent(Score.seat(score), nowMillis);
     }
   }
@@ -153,7 +158,7 @@ final class Opinions {
     boolean hasMore = queue.step(nowMillis, prefix -> judge(prefix, sinceMillis));
     if (unscoredVersion != table.unscored().version()) {
       unscoredVersion = table.unscored().version();
-      outdateThoseWithErrors();
+      outdateSuspects();
     }
     long allowed = budget.forStep(nowMillis);
     long work = 0;
@@ -192,7 +197,8 @@ final class Opinions {
     outdated.remove(seat);
     int before = debt(seat);
     Int2IntMap credited = of(seat).credits();
-    long work = of(seat).update(closedMinute, byQuorums, ran, seats, trimmed);
+    long work =
+        of(seat).update(closedMinute, byQuorums, ran, seats, trimmed, creditor.hasOldDebt(seat));
     if (!of(seat).credits().equals(credited)) {
       credited.forEach((int slot, int count) -> creditor.add(seat, slot, -count));
       of(seat).credits().forEach((int slot, int count) -> creditor.add(seat, slot, count));
@@ -237,7 +243,8 @@ final class Opinions {
   private void outdate(SparseClaims claims, long sinceMillis) {
     for (int place = 0; place < claims.size(); place++) {
       int seat = claims.seatAt(place);
-      if (claims.mayBe(place, true) || suspects.get(seat) || of(seat).hasQuorumErrors()) {
+      if (claims.mayBe(place, true, seats)
+          || (suspects.get(seat) && claims.mayBe(place, false, seats))) {
         outdated.putIfAbsent(seat, sinceMillis);
       }
     }
@@ -246,12 +253,8 @@ final class Opinions {
     }
   }
 
-  private void outdateThoseWithErrors() {
-    for (Int2ObjectMap.Entry<Opinion> each : bySeat.int2ObjectEntrySet()) {
-      if (each.getValue().isSuspect() || each.getValue().hasQuorumErrors()) {
-        outdated.putIfAbsent(each.getIntKey(), nowMillis);
-      }
-    }
+  private void outdateSuspects() {
+    suspects.stream().forEach(seat -> outdated.putIfAbsent(seat, nowMillis));
   }
 
   /** Claims are dropped only behind the opinions, since the horizon jumps after an outage. */

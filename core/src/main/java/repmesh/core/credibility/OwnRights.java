@@ -1,7 +1,7 @@
 package repmesh.core.credibility;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import repmesh.core.credibility.TrimmedCount.Claim;
 
@@ -16,8 +16,8 @@ final class OwnRights {
   private final int keptSlots;
 
   // By confirmer: its right claims within reach, and those that no error has used.
-  private final Int2IntOpenHashMap within = new Int2IntOpenHashMap();
-  private final Int2IntOpenHashMap unused = new Int2IntOpenHashMap();
+  private final int[] within;
+  private final int[] unused;
 
   private int from;
   private int to;
@@ -26,7 +26,9 @@ final class OwnRights {
    * @param rights in the order of their slots
    * @param keptSlots for how long a right claim can make an error good
    */
-  OwnRights(List<Claim> rights, UnscoredConfirmers unscored, int keptSlots) {
+  OwnRights(List<Claim> rights, UnscoredConfirmers unscored, int keptSlots, Seats seats) {
+    within = new int[seats.rows()];
+    unused = new int[seats.rows()];
     this.unscored = unscored;
     this.rights = rights;
     this.keptSlots = keptSlots;
@@ -36,25 +38,30 @@ final class OwnRights {
   int[] standingBy(Claim error) {
     for (; to < rights.size() && rights.get(to).slot() <= error.slot() + Slots.NEAR; to++) {
       for (int confirmer : rights.get(to).confirmers()) {
-        within.addTo(confirmer, 1);
-        unused.addTo(confirmer, 1);
+        within[confirmer]++;
+        unused[confirmer]++;
       }
     }
     for (; from < to && rights.get(from).slot() < error.slot() - keptSlots; from++) {
       for (int confirmer : rights.get(from).confirmers()) {
-        unused.mergeInt(confirmer, within.addTo(confirmer, -1) - 1, Math::min);
+        unused[confirmer] = Math.min(unused[confirmer], --within[confirmer]);
       }
     }
-    return Arrays.stream(error.confirmers())
-        .filter(it -> unused.get(it) <= 0 && !unscored.has(it, error.slot()))
-        .toArray();
+    BitSet withoutRoom = unscored.at(error.slot());
+    int[] rest = new int[error.confirmers().length];
+    int size = 0;
+    for (int confirmer : error.confirmers()) {
+      rest[size] = confirmer;
+      size += unused[confirmer] <= 0 && !withoutRoom.get(confirmer) ? 1 : 0;
+    }
+    return size == rest.length ? rest : Arrays.copyOf(rest, size);
   }
 
   /** Each of its other confirmers makes it good. */
   void useFor(Claim error) {
     for (int confirmer : error.confirmers()) {
-      if (unused.get(confirmer) > 0) {
-        unused.addTo(confirmer, -Debt.RIGHTS_PER_ERROR);
+      if (unused[confirmer] > 0) {
+        unused[confirmer] -= Debt.RIGHTS_PER_ERROR;
       }
     }
   }

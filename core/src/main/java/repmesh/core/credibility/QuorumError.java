@@ -1,7 +1,6 @@
 package repmesh.core.credibility;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import repmesh.core.credibility.TrimmedCount.Claim;
@@ -25,12 +24,11 @@ record QuorumError(Claim claim, boolean isShared) {
    */
   static List<QuorumError> withoutAQuorum(
       List<QuorumError> errors, List<Claim> rights, UnscoredConfirmers unscored, Seats seats) {
-    var own = new OwnRights(rights, unscored, 3 * Slots.JUDGED);
+    var own = new OwnRights(rights, unscored, 3 * Slots.JUDGED, seats);
     var found = new ArrayList<QuorumError>();
     for (QuorumError error : errors) {
       int[] rest = own.standingBy(error.claim);
-      if (rest.length < error.claim.confirmers().length
-          && !seats.isQuorum(Arrays.stream(rest).mapToLong(seats::say).sum())) {
+      if (rest.length < error.claim.confirmers().length && !seats.areQuorum(rest)) {
         found.add(error);
         own.useFor(error.claim);
       }

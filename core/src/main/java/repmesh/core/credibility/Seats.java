@@ -76,6 +76,14 @@ final class Seats {
     return 5 * say >= (long) inForce.seatCount() * Weights.FULL;
   }
 
+  boolean areQuorum(int[] seats) {
+    long say = 0;
+    for (int seat : seats) {
+      say += says[seat];
+    }
+    return isQuorum(say);
+  }
+
   int liarsAtMost() {
     return inForce.liarsAtMost();
   }

@@ -1,9 +1,10 @@
 package repmesh.core.credibility;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
-import java.util.stream.IntStream;
 
 /**
  * A count for each slot and reporter. A prefix brings thousands of claims of one or two slots, so
@@ -38,8 +39,15 @@ final class SlotCounts {
     }
   }
 
-  IntStream slots() {
-    return bySlot.keySet().intStream();
+  /** One reporter's counts from that slot on, by slot. */
+  Int2IntOpenHashMap of(int reporter, int fromSlot) {
+    var counts = new Int2IntOpenHashMap(bySlot.size());
+    for (Int2ObjectMap.Entry<Int2IntOpenHashMap> each : Int2ObjectMaps.fastIterable(bySlot)) {
+      if (each.getIntKey() >= fromSlot) {
+        counts.put(each.getIntKey(), each.getValue().get(reporter));
+      }
+    }
+    return counts;
   }
 
   void dropBefore(int slot) {

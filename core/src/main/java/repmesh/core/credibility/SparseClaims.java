@@ -2,7 +2,6 @@ package repmesh.core.credibility;
 
 import static repmesh.core.host.Timing.NEVER;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -213,6 +212,12 @@ final class SparseClaims {
     return mayBe(claims[2 * place], claims[2 * place + 1], wrong);
   }
 
+  /** The same, of the seats that have a say. */
+  boolean mayBe(int place, boolean wrong, Seats seats) {
+    return mayBe(place, wrong)
+        && sayingOn(sideOf(claims[2 * place]) ^ (wrong ? 1 : 0), seats).length > 0;
+  }
+
   /** That claim, with the seats that found it wrong, or else right. */
   TrimmedCount.Claim at(int place, boolean asWrong, Seats seats) {
     long first = claims[2 * place];
@@ -238,16 +243,7 @@ final class SparseClaims {
   }
 
   private int[] sayingBetween(int side, long fromMillis, long untilMillis, Seats seats) {
-    var found = new IntArrayList();
-    confirmers.forEach((seat, stance, stampMillis) -> {
-      if (stance.ordinal() == side
-          && seats.roughSay(seat) > 0
-          && stampMillis >= fromMillis
-          && stampMillis < untilMillis) {
-        found.add(seat);
-      }
-    });
-    return found.toIntArray();
+    return confirmers.withASay(SIDES[side], fromMillis, untilMillis, seats);
   }
 
   private long[] claimsAmong(LongArrayList verdicts, Outcomes.Judged judged, Seats seats) {

@@ -9,6 +9,8 @@ import java.util.BitSet;
  * choose what fits, so such a confirmer stands by no error that those claims could have made good.
  */
 final class UnscoredConfirmers {
+  private static final BitSet NOBODY = new BitSet();
+
   /** By the minute of the error. */
   private final Int2ObjectSortedMap<BitSet> byMinute = new Int2ObjectRBTreeMap<>();
 
@@ -28,9 +30,13 @@ final class UnscoredConfirmers {
     add(confirmer, Minutes.of(stampMillis) - Minutes.JUDGED, Minutes.of(stampMillis));
   }
 
-  boolean has(int confirmer, int errorSlot) {
-    BitSet seats = byMinute.get(errorSlot / Slots.PER_MINUTE);
-    return seats != null && seats.get(confirmer);
+  /** Not to be changed. */
+  BitSet at(int errorSlot) {
+    return byMinute.getOrDefault(errorSlot / Slots.PER_MINUTE, NOBODY);
+  }
+
+  boolean isEmpty() {
+    return byMinute.isEmpty();
   }
 
   /** Rises with each one that is new. */
