@@ -58,6 +58,7 @@ public final class SensorPipeline {
     this.notes = notes;
     detectors.tellOverflows(new Caveats(notes));
     detectors.recall(outlet.keepToldTimes(detectors::toldTimes));
+    outlet.heed(detectors::isLifted);
   }
 
   /** For a sensor that is to run for good, and so should be missed when it stops. */

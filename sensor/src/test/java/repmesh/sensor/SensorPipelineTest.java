@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -311,6 +312,27 @@ class SensorPipelineTest {
     assertThat(notes).noneMatch(note -> note.contains("gave up"));
     assertThat(node.posts().getLast().body()).isEqualTo(node.posts().getFirst().body());
     assertThat(node.posts().stream().map(StandInNode.Request::key).distinct()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVerdictThatWaitedForTheNodeUndoesNoLift(boolean wasTried) throws Exception {
+    node.answerPostsWith(429);
+    node.answerPolicyWith(wasTried ? 200 : 503);
+    append(
+        (probes("192.0.2.77", 0, 25) + probes("198.51.100.77", 0, 25))
+            .replaceAll("(?m)^\\d+", String.valueOf(System.currentTimeMillis() - 60_000)));
+    try (var threads = Executors.newSingleThreadExecutor()) {
+      Future<Figures> figures = threads.submit(this::run);
+      await()
+          .until(() -> wasTried ? !node.posts().isEmpty() : Files.exists(folder.resolve("state")));
+      node.lift("192.0.2.0/24", Instant.now().minusSeconds(30));
+      node.answerPolicyWith(200);
+      await().until(() -> node.logged().contains(SCAN));
+      node.answerPostsWith(200);
+      assertThat(figures.get().waiting()).isZero();
+    }
+    assertThat(node.logged()).hasSize(wasTried ? 2 : 1);
   }
 
   @Test

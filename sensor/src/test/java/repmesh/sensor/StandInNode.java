@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
@@ -23,6 +24,7 @@ public final class StandInNode implements AutoCloseable {
   private volatile int status = 200;
   private volatile int policyStatus = 200;
   private volatile boolean isStale;
+  private volatile String lifts = "";
   private volatile String onlyBody = "";
   private volatile List<String> allowed = List.of();
 
@@ -53,6 +55,10 @@ public final class StandInNode implements AutoCloseable {
   /** As a node does that has logged the first post. */
   public void refuseOtherBodies() {
     onlyBody = posts().getFirst().body();
+  }
+
+  public void lift(String prefix, Instant date) {
+    lifts = "{\"kind\":\"lift\",\"prefix\":\"%s\",\"since\":\"%s\"}".formatted(prefix, date);
   }
 
   public void setStale(boolean next) {
@@ -113,6 +119,9 @@ public final class StandInNode implements AutoCloseable {
         .map(it -> it.replace(" ", "\",\"until\":\""))
         .map("{\"kind\":\"allow\",\"prefix\":\"%s\"}"::formatted)
         .collect(
-            Collectors.joining(",", "{\"tag\":\"\",\"entries\":[", "],\"stale\":" + isStale + "}"));
+            Collectors.joining(
+                ",",
+                "{\"tag\":\"\",\"entries\":[",
+                "],\"interventions\":[" + lifts + "],\"stale\":" + isStale + "}"));
   }
 }

@@ -34,7 +34,7 @@ final class PolicyRoutes {
   private final CoreCalls core;
   private final ByToken<Budget> answers;
 
-  private record Shown(PolicyView view, long completeMillis, boolean stale) {}
+  private record Shown(PolicyView view, long completeMillis, long meshMillis, boolean stale) {}
 
   private record Scored(LateOutcomes.Reports reports, Roster roster, boolean stale) {}
 
@@ -91,7 +91,10 @@ final class PolicyRoutes {
             node -> {
               DecisionRoutes.refuseWhileSyncing(node);
               return new Shown(
-                  node.policy(), node.policyMetMillis(), node.condition() == Condition.STALE);
+                  node.policy(),
+                  node.policyMetMillis(),
+                  node.meshMillis(),
+                  node.condition() == Condition.STALE);
             })
         .thenApply(shown -> {
           String tag = shown.view.tag().toString();
@@ -100,6 +103,7 @@ final class PolicyRoutes {
                 out.writeBooleanProperty("stale", shown.stale);
                 out.writeStringProperty("tag", tag);
                 out.writeStringProperty("complete_until", time(shown.completeMillis));
+                out.writeStringProperty("mesh_time", time(shown.meshMillis));
               };
           return tag.equals(known)
               ? Answer.object(head)
@@ -120,7 +124,7 @@ final class PolicyRoutes {
     return core.ask(
             node -> {
               DecisionRoutes.refuseWhileSyncing(node);
-              return new Shown(node.policy(), 0, node.condition() == Condition.STALE);
+              return new Shown(node.policy(), 0, 0, node.condition() == Condition.STALE);
             })
         .thenApply(shown ->
             Listing.answer(

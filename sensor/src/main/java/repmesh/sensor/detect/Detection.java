@@ -8,10 +8,15 @@ import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.Salt;
 import repmesh.core.table.Salted;
 
-/** An entry that the sensor's own evidence bears out, as of a record's time. */
-public record Detection(Entry entry, Strength strength, long atMillis, @Nullable Cause cause) {
+/**
+ * An entry that the sensor's own evidence bears out, as of a record's time.
+ *
+ * @param endedMillis when that record's traffic ended
+ */
+public record Detection(
+    Entry entry, Strength strength, long atMillis, long endedMillis, @Nullable Cause cause) {
   public Detection(Entry entry, Strength strength, long atMillis) {
-    this(entry, strength, atMillis, null);
+    this(entry, strength, atMillis, atMillis, null);
   }
 
   /** When a finding is reported. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.Allowlist;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedMap;
 import repmesh.sensor.detect.Detection.Strength;
@@ -96,6 +97,14 @@ public final class Detectors {
     told.forget(partners);
   }
 
+  /**
+   * Whether an accusation that was made then, and still waits, rests on traffic from before a lift.
+   */
+  public boolean isLifted(Prefix prefix, Category category, long madeMillis) {
+    long endedMillis = told.endedMillis(new Subject(Kind.ATTACK, prefix, category));
+    return Math.min(madeMillis, endedMillis) < ends.liftedMillis(prefix);
+  }
+
   /** Names the key of the node, or is empty. Under a new one, each attack that goes on is news. */
   public void reportAs(String reporter, long nowMillis) {
     hasUnsavedTimes |= told.reportAs(reporter, nowMillis);
@@ -174,6 +183,8 @@ public final class Detectors {
         }
       } else if (told.tell(finding)) {
         entries.add(entryOf(finding));
+      } else if (finding.entry().kind() == Kind.ATTACK) {
+        ends.doubt(finding.entry().prefix(), told.endedMillis(finding.subject()));
       }
     }
     found.clear();
@@ -256,13 +267,8 @@ public final class Detectors {
   private boolean stillCounts(Detection trace) {
     Prefix suspect = trace.entry().prefix();
     return !ends.isBlocked(suspect)
-        && trace.atMillis() >= ends.evidenceSinceMillis(suspect)
+        && trace.endedMillis() >= ends.evidenceSinceMillis(suspect)
         && (trace.strength() == Strength.TRACE || !used.has(suspect, trace.atMillis()));
-  }
-
-  private long evidenceSinceMillis(Prefix suspect) {
-    long sinceMillis = ends.evidenceSinceMillis(suspect);
-    return isRereading ? Math.max(sinceMillis, ends.replaySinceMillis()) : sinceMillis;
   }
 
   private void weigh(Alert alert) {
@@ -285,8 +291,8 @@ public final class Detectors {
       return;
     }
     noteVisit(suspect, flow);
-    long sinceMillis = evidenceSinceMillis(suspect);
-    if (flow.atMillis() < sinceMillis) {
+    long sinceMillis = ends.evidenceSinceMillis(suspect);
+    if (flow.endedMillis() < sinceMillis) {
       seeOld(flow);
       return;
     }
@@ -316,10 +322,10 @@ public final class Detectors {
     }
     noteVisit(suspect, flow);
     noteCustomer(suspect, flow);
-    long sinceMillis = evidenceSinceMillis(suspect);
+    long sinceMillis = ends.evidenceSinceMillis(suspect);
     // Proven guesses are counted apart, and the earlier records were not among them.
     if (copy.isFirstCompleted()
-        && flow.atMillis() >= sinceMillis
+        && flow.endedMillis() >= sinceMillis
         && isOurs(flow.destination())
         && Guesses.looksLikeOne(flow)) {
       note(completedGuesses.weigh(suspect, flow, sinceMillis), true);
@@ -374,7 +380,7 @@ public final class Detectors {
     if (finding == null
         || (!isProven && used.has(finding.entry().prefix(), finding.atMillis()))
         || (finding.entry().kind().isVerdict()
-            && finding.atMillis() < evidenceSinceMillis(finding.entry().prefix()))) {
+            && endedMillis(finding) < ends.evidenceSinceMillis(finding.entry().prefix()))) {
       return;
     }
     boolean isAlarm = finding.strength() == Strength.ALARM;
@@ -387,23 +393,25 @@ public final class Detectors {
       }
     }
     if (isAlarm || confidence >= SecondLook.LEAST_CONFIDENCE) {
-      found.merge(finding.subject(), withCause(finding), Detection::orBetter);
+      found.merge(finding.subject(), withRecord(finding), Detection::orBetter);
     }
   }
 
-  private Detection withCause(Detection finding) {
-    if (causes == null || current == null) {
-      return finding;
-    }
+  private long endedMillis(Detection finding) {
+    return finding.atMillis() - (current == null ? 0 : current.atMillis() - current.endedMillis());
+  }
+
+  private Detection withRecord(Detection finding) {
     String text =
-        current instanceof Alert && line != null
+        causes != null && current instanceof Alert && line != null
             ? line.substring(0, Math.min(line.length(), MAX_CAUSE_CHARS))
             : null;
     return new Detection(
         finding.entry(),
         finding.strength(),
         finding.atMillis(),
-        new Cause(current, lineNumber, text));
+        endedMillis(finding),
+        causes == null || current == null ? null : new Cause(current, lineNumber, text));
   }
 
   private Entry entryOf(Detection finding) {

@@ -5,11 +5,18 @@ import static repmesh.sensor.detect.SensorSalt.SALT;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import repmesh.core.log.entry.Prefix;
 
 /**
- * When each prefix's block last ended. A verdict is dated when it is logged, so evidence from
- * before the end would undo a lift, and what was told before it counts no more. Thread-safe.
+ * When each prefix was last lifted. A verdict is dated when it is logged, so older evidence would
+ * undo a lift. Hence one rule: only traffic that ended after that moment counts, and what was told
+ * of earlier traffic counts as untold. Thread-safe.
+ *
+ * <p>The policy dates its lifts, whenever they are read. The events tell of every other end of a
+ * block. For clears from before the events were followed, the node is asked.
  *
  * <p>An event names only the new state, so the blocked prefixes are kept, by their hashes.
  */
@@ -18,6 +25,8 @@ public final class EndedBlocks {
 
   /** The most that fits 4 million slots. A node blocks fewer. */
   private static final int MOST_BLOCKED = 3_000_000;
+
+  private static final int MOST_DOUBTS = 20_000;
 
   /** How firmly a prefix is blocked. A step down is the end of a block. */
   public enum Level {
@@ -39,7 +48,13 @@ public final class EndedBlocks {
 
   private final Ends ofBlocks = new Ends();
   private final Ends ofEarlyBlocks = new Ends();
-  private volatile long allLiftedMillis = NEVER;
+  private final Ends ofLifts = new Ends();
+  private long allLiftedMillis = NEVER;
+  private long followedSinceMillis = NEVER;
+  private final Queue<Prefix> doubts = new ArrayDeque<>();
+
+  /** Since the events were last begun. Each has a verdict in {@link RecentReports}. */
+  private final LongOpenHashSet doubted = new LongOpenHashSet();
 
   /** The oldest first, for as long as a record from before one could count. */
   private static final class Ends {
@@ -70,8 +85,10 @@ public final class EndedBlocks {
     }
   }
 
-  /** The node is about to state all that is blocked. */
-  public synchronized void beginResend() {
+  /** Events may have been missed, so the node is about to state all that is blocked. */
+  public synchronized void beginResend(long nowMillis) {
+    followedSinceMillis = nowMillis;
+    doubted.clear();
     for (Long2IntMap.Entry each : ranks.long2IntEntrySet()) {
       each.setValue(-Math.abs(each.getIntValue()));
     }
@@ -88,35 +105,70 @@ public final class EndedBlocks {
     }
   }
 
-  /** For an end from before this run, of which no event tells. */
+  /** A lift of the policy names the prefix. */
   public synchronized void lifted(Prefix prefix, long atMillis) {
-    ofBlocks.add(prefix.hash(SALT), atMillis);
+    ofLifts.add(prefix.hash(SALT), atMillis);
   }
 
-  /** The same, of a lift that does not name its prefixes. */
+  /** One names none, and so voids verdicts on all, blocked or not. */
   public synchronized void liftedAll(long atMillis) {
     allLiftedMillis = Math.max(allLiftedMillis, atMillis);
+  }
+
+  /**
+   * It has a quorum of clears. If that ended a block unheard, it did so before the events began.
+   */
+  public synchronized void cleared(Prefix prefix) {
+    ofBlocks.add(prefix.hash(SALT), followedSinceMillis);
+  }
+
+  public synchronized long followedSinceMillis() {
+    return followedSinceMillis;
+  }
+
+  /** An attack goes on, and is no news only for a verdict of that time. */
+  synchronized void doubt(Prefix prefix, long toldMillis) {
+    if (toldMillis < followedSinceMillis
+        && !isBlocked(prefix)
+        && doubts.size() < MOST_DOUBTS
+        && doubted.add(prefix.hash(SALT))) {
+      doubts.add(prefix);
+      notifyAll();
+    }
+  }
+
+  /** Waits for a prefix that may have been cleared unheard. */
+  public synchronized Prefix awaitDoubt() throws InterruptedException {
+    while (doubts.isEmpty()) {
+      wait();
+    }
+    return doubts.remove();
+  }
+
+  /** The node could not say, so the prefix's next record asks again. */
+  public synchronized void keepInDoubt(Prefix prefix) {
+    doubted.remove(prefix.hash(SALT));
   }
 
   synchronized boolean isBlocked(Prefix prefix) {
     return Math.abs(ranks.get(prefix.hash(SALT))) > Level.EARLY.rank;
   }
 
-  /** Older records are no evidence against the prefix. */
-  synchronized long evidenceSinceMillis(Prefix prefix) {
-    return ofBlocks.millis.get(prefix.hash(SALT));
+  /**
+   * By the policy. Unlike the end of a block, that is never a guess of a node that has restarted.
+   */
+  synchronized long liftedMillis(Prefix prefix) {
+    return Math.max(allLiftedMillis, ofLifts.millis.get(prefix.hash(SALT)));
   }
 
-  /** Nor are older records against any, if an earlier run has weighed them. */
-  long replaySinceMillis() {
-    return allLiftedMillis;
+  /** Traffic that ended earlier is no evidence against the prefix. */
+  synchronized long evidenceSinceMillis(Prefix prefix) {
+    return Math.max(liftedMillis(prefix), ofBlocks.millis.get(prefix.hash(SALT)));
   }
 
   /** Older verdicts on the prefix may no longer count. */
   synchronized long toldSinceMillis(Prefix prefix) {
-    long hash = prefix.hash(SALT);
-    return Math.max(
-        allLiftedMillis, Math.max(ofBlocks.millis.get(hash), ofEarlyBlocks.millis.get(hash)));
+    return Math.max(evidenceSinceMillis(prefix), ofEarlyBlocks.millis.get(prefix.hash(SALT)));
   }
 
   private void end(long hash, int rank, long nowMillis) {

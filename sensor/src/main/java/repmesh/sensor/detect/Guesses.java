@@ -72,7 +72,7 @@ final class Guesses {
   }
 
   Detection weigh(Prefix suspect, Flow flow, long sinceMillis) {
-    Tries tries = suspects.use(suspect, flow.atMillis(), sinceMillis);
+    Tries tries = suspects.use(suspect, flow.endedMillis(), sinceMillis);
     tries.add(0, flow.atMillis(), mostGuesses);
     int count = tries.countAt(flow.atMillis());
     Strength strength = count >= ALARM_GUESSES ? Strength.ALARM : whenWeak;

@@ -35,7 +35,7 @@ final class RecentReports {
   /**
    * {@code earlierMillis} is when an earlier run said it. That can only bring a renewal forward.
    */
-  private record Said(int confidence, long atMillis, long earlierMillis) {}
+  private record Said(int confidence, long atMillis, long endedMillis, long earlierMillis) {}
 
   private final SequencedMap<Subject, Said> said = new SaltedMap<>(SALT);
 
@@ -68,15 +68,25 @@ final class RecentReports {
     return before == null
         || finding.entry().confidence() >= before.confidence() + LEAST_RISE
         || finding.atMillis() - before.atMillis() >= RENEWAL_MILLIS
-        || (reporter != null && liesBetween(before, reporter.getValue(), finding))
+        || (reporter != null
+            && liesBetween(before.atMillis(), reporter.getValue(), finding.atMillis()))
         || (finding.entry().kind() == Kind.ATTACK
-            && liesBetween(before, ends.toldSinceMillis(finding.entry().prefix()), finding))
+            && liesBetween(
+                before.endedMillis(),
+                ends.toldSinceMillis(finding.entry().prefix()),
+                finding.endedMillis()))
         // A record that is merely late is not as old as this, so a clock has been set back.
         || before.atMillis() - finding.atMillis() >= Tries.WINDOW_MILLIS;
   }
 
-  private static boolean liesBetween(Said before, long millis, Detection finding) {
-    return before.atMillis() < millis && millis <= finding.atMillis();
+  private static boolean liesBetween(long beforeMillis, long millis, long afterMillis) {
+    return beforeMillis < millis && millis <= afterMillis;
+  }
+
+  /** When the traffic ended that was last told of, or the end of time if that is not known. */
+  long endedMillis(Subject subject) {
+    Said last = said.get(subject);
+    return last == null ? Long.MAX_VALUE : last.endedMillis();
   }
 
   boolean knows(Subject subject) {
@@ -108,7 +118,9 @@ final class RecentReports {
     if (!isNews(finding)) {
       return false;
     }
-    put(finding.subject(), new Said(finding.entry().confidence(), finding.atMillis(), NEVER));
+    put(
+        finding.subject(),
+        new Said(finding.entry().confidence(), finding.atMillis(), finding.endedMillis(), NEVER));
     return true;
   }
 
@@ -135,7 +147,11 @@ final class RecentReports {
             finding.entry().confidence(), before == null || isReplaced ? 0 : before.confidence());
     put(
         finding.subject(),
-        new Said(confidence, Math.min(atMillis, finding.atMillis()), earlierMillis));
+        new Said(
+            confidence,
+            Math.min(atMillis, finding.atMillis()),
+            Math.min(atMillis, finding.endedMillis()),
+            earlierMillis));
   }
 
   /** What comes now is weighed under the present options, even if it is older than this run. */
@@ -168,7 +184,7 @@ final class RecentReports {
           Subject subject = subject(time.getKey());
           if (subject != null) {
             hasRecalled = true;
-            put(subject, new Said(UNKNOWN, time.getValue(), time.getValue()));
+            put(subject, new Said(UNKNOWN, time.getValue(), time.getValue(), time.getValue()));
           } else if (time.getKey().startsWith(OPTIONS)) {
             options = Map.Entry.copyOf(time);
           } else if (time.getKey().startsWith(REPORTER)) {

@@ -52,7 +52,7 @@ final class EveFlows {
     if (fate != null) {
       // Suricata logs all that it holds at once when it stops. Sessions, logged long after their
       // end, must stay news.
-      boolean hasOwnTime = !fate.gotThrough() && row.find("flow.end") != null;
+      long endMillis = row.find("flow.end") == null ? atMillis : ends.millis(row, "flow.end");
       long bytes =
           fate == Fate.REFUSED && packets > 0 && isPadded(row, source, packets, atMillis)
               ? packets * HAND_MADE_SYN_BYTES
@@ -60,7 +60,7 @@ final class EveFlows {
       Flow flow =
           sampling.estimate(
               new Flow(
-                      hasOwnTime ? ends.millis(row, "flow.end") : atMillis,
+                      fate.gotThrough() ? atMillis : endMillis,
                       source,
                       destination,
                       row.port("dest_port"),
@@ -68,6 +68,7 @@ final class EveFlows {
                       packets,
                       bytes,
                       row.millis("flow.age"))
+                  .endedAt(endMillis)
                   .withPayload(mayHavePayload(row)),
               row.find("flow.age") != null);
       copies.passOnce(

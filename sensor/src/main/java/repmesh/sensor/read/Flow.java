@@ -6,7 +6,7 @@ import repmesh.core.log.entry.Prefix;
 /**
  * What {@code source} sent in one connection, or in one try at a connection.
  *
- * @param atMillis when it ended
+ * @param atMillis when it ended, or when it was logged if that can be too much later to be news
  * @param port the destination's, or 0
  * @param packets what the source sent, as are {@code bytes}, which include IP's headers. Both are
  *     estimates if packets were sampled
@@ -15,6 +15,7 @@ import repmesh.core.log.entry.Prefix;
  *     since they may count a link's headers
  * @param mayBeInduced whether a stranger could have caused it with no call by the source: it may be
  *     an answer, or was unpacked from a tunnel
+ * @param lateMillis how long before {@code atMillis} it ended
  */
 public record Flow(
     long atMillis,
@@ -27,7 +28,8 @@ public record Flow(
     long durationMillis,
     int sampling,
     boolean isEmpty,
-    boolean mayBeInduced)
+    boolean mayBeInduced,
+    long lateMillis)
     implements Sighting {
   /** An IDS or a collector may keep one record for as long as a stream lasts. */
   static final long LONGEST_LOGGED_MILLIS = Integer.MAX_VALUE;
@@ -112,7 +114,13 @@ public record Flow(
         durationMillis,
         sampling,
         false,
-        false);
+        false,
+        0);
+  }
+
+  @Override
+  public long endedMillis() {
+    return atMillis - lateMillis;
   }
 
   public boolean isSampled() {
@@ -156,7 +164,24 @@ public record Flow(
         durationMillis,
         sampling,
         isEmpty,
-        mayBeInduced);
+        mayBeInduced,
+        lateMillis);
+  }
+
+  Flow endedAt(long millis) {
+    return new Flow(
+        atMillis,
+        source,
+        destination,
+        port,
+        fate,
+        packets,
+        bytes,
+        durationMillis,
+        sampling,
+        isEmpty,
+        mayBeInduced,
+        Math.max(0, atMillis - millis));
   }
 
   Flow induced() {
@@ -171,7 +196,8 @@ public record Flow(
         durationMillis,
         sampling,
         isEmpty,
-        true);
+        true,
+        lateMillis);
   }
 
   /** Takes whether the source's flags or history show any payload. */
@@ -189,7 +215,8 @@ public record Flow(
             durationMillis,
             sampling,
             true,
-            mayBeInduced);
+            mayBeInduced,
+            lateMillis);
   }
 
   /**
@@ -216,7 +243,8 @@ public record Flow(
         durationMillis,
         sampling,
         isEmpty,
-        mayBeInduced);
+        mayBeInduced,
+        lateMillis);
   }
 
   /** Its last {@code millis}, with that share of its counts. */
@@ -232,7 +260,8 @@ public record Flow(
         millis,
         sampling,
         isEmpty,
-        mayBeInduced);
+        mayBeInduced,
+        lateMillis);
   }
 
   /**

@@ -11,4 +11,9 @@ public record LoginCopy(Flow flow, boolean isFirstCompleted) implements Sighting
   public long atMillis() {
     return flow.atMillis();
   }
+
+  @Override
+  public long endedMillis() {
+    return flow.endedMillis();
+  }
 }

@@ -151,7 +151,8 @@ public final class Sampling {
             flow.durationMillis(),
             rate,
             flow.isEmpty(),
-            flow.mayBeInduced());
+            flow.mayBeInduced(),
+            flow.lateMillis());
   }
 
   private void learn(boolean isLonePacket, boolean showsRate) {

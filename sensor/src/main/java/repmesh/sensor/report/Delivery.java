@@ -76,12 +76,13 @@ final class Delivery {
   }
 
   /**
-   * Leaves out what has been allowed since the batch was made, under the same key. A node that has
-   * logged the whole batch refuses that, and is then asked for the whole again, to acknowledge it.
+   * Leaves out what has been allowed or lifted since the batch was made, under the same key. A node
+   * that has logged the whole batch refuses that, and is then asked for the whole again, to
+   * acknowledge it.
    */
-  void send(NodeApi node, Allowlist allowed) throws IOException {
+  void send(NodeApi node, Allowlist allowed, Outlet.Lifts lifts) throws IOException {
     String whole = batch.text();
-    String body = isLogged ? whole : batch.textOutside(allowed);
+    String body = isLogged ? whole : batch.textOutside(allowed, lifts);
     isShortened = !body.equals(whole);
     if (isShortened && body.equals("[]")) {
       sent = CompletableFuture.completedFuture(new Answer(200, "", 0));

@@ -63,6 +63,7 @@ public final class DurableOutbox implements Outlet {
   private final List<Delivery> deliveries = new ArrayList<>();
   private @Nullable Bookmark bookmark;
   private Allowlist allowed = new Allowlist(List.of());
+  private Lifts lifts = (_, _, _) -> false;
   private List<Prefix> spared = List.of();
   private Map<String, Long> sparedUntilMillis = Map.of();
   private String reporter = "";
@@ -110,6 +111,11 @@ public final class DurableOutbox implements Outlet {
       LongFunction<Stream<Map.Entry<String, Long>>> times) {
     toldTimes = times;
     return stateFile == null ? Stream.empty() : stateFile.readToldTimes().entrySet().stream();
+  }
+
+  @Override
+  public void heed(Lifts lifts) {
+    this.lifts = lifts;
   }
 
   @Override
@@ -212,10 +218,12 @@ public final class DurableOutbox implements Outlet {
     if (Math.abs(nowMillis - timesSavedMillis) >= TOLD_PACE_MILLIS) {
       saveToldTimes(nowMillis);
     }
-    if (awaitsPolicy && !deliveries.isEmpty() && deliveries.getLast().batch.awaitsPolicy()) {
+    // Retries wait too: a node that returns may take a post before it has told of a lift.
+    if (!awaitsPolicy) {
+      send(nowMillis);
+    } else if (!deliveries.isEmpty()) {
       setFailing(true, "will retry, since the node has not yet said what the policy allows");
     }
-    send(nowMillis);
   }
 
   @Override
@@ -340,7 +348,7 @@ public final class DurableOutbox implements Outlet {
       if (delivery.isForgeable == forgeable
           && delivery.isDue(nowMillis)
           && underWay < (delivery.isRetry() ? MAX_UNDER_WAY / 2 : MAX_UNDER_WAY)) {
-        delivery.send(node, allowed);
+        delivery.send(node, allowed, lifts);
         underWay++;
       }
     }

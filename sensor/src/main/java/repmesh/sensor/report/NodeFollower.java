@@ -10,7 +10,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +23,6 @@ import repmesh.sensor.detect.EndedBlocks.Level;
 import repmesh.sensor.detect.SecondLook;
 import repmesh.sensor.detect.Suspicions;
 import repmesh.sensor.detect.Vouching;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Learns from the node what the mesh suspects, and tells it what the sensor does, on threads of its
@@ -66,7 +64,6 @@ public final class NodeFollower implements AutoCloseable {
   private final @Nullable SecondLook secondLook;
   private final Vouching vouching;
   private final EndedBlocks ends;
-  private final long begunMillis = System.currentTimeMillis();
   private final PolicyPartners policy;
   private final List<Thread> threads = new ArrayList<>();
   private String lastEventId = FROM_SCRATCH;
@@ -89,11 +86,13 @@ public final class NodeFollower implements AutoCloseable {
     this.secondLook = secondLook;
     this.vouching = vouching;
     this.ends = ends;
-    policy = new PolicyPartners(node, allowedByPolicy, this::recallLifts);
+    policy = new PolicyPartners(node, allowedByPolicy, ends);
+    ends.beginResend(System.currentTimeMillis());
     var _ = succeeds(policy::poll);
     threads.add(repeat(policy::poll, BETWEEN_POLICIES));
     threads.add(repeat(this::listen, AFTER_FAILURE));
     threads.add(repeat(this::hangUpOnSilence, LONGEST_SILENCE));
+    threads.add(repeat(this::settleDoubt, BETWEEN_QUESTIONS));
     if (secondLook != null) {
       threads.add(repeat(() -> ask(secondLook), BETWEEN_QUESTIONS));
       threads.add(repeat(() -> tell(suspicions.take()), BETWEEN_SUSPICIONS));
@@ -149,7 +148,7 @@ public final class NodeFollower implements AutoCloseable {
     long toResend = -1;
     if (response.headers().allValues("Last-Event-ID").contains(FROM_SCRATCH)) {
       toResend = response.headers().firstValueAsLong("Resent-Events").orElse(0);
-      ends.beginResend();
+      ends.beginResend(System.currentTimeMillis());
     }
     if (toResend == 0) {
       ends.endResend(System.currentTimeMillis());
@@ -189,7 +188,7 @@ public final class NodeFollower implements AutoCloseable {
     } else if (WATCHED.contains(state)) {
       vouching.accused(prefix);
       if (secondLook != null) {
-        secondLook.watched(prefix);
+        secondLook.watched(prefix, ends.followedSinceMillis());
       }
     }
   }
@@ -201,20 +200,6 @@ public final class NodeFollower implements AutoCloseable {
       case "early" -> Level.EARLY;
       default -> Level.FREE;
     };
-  }
-
-  /** The log is read again at a start, and no event tells what was lifted before that. */
-  private void recallLifts(JsonNode interventions) {
-    for (JsonNode entry : interventions) {
-      if (entry.required("kind").asString().equals("lift")) {
-        long atMillis = Instant.parse(entry.required("since").asString()).toEpochMilli();
-        if (atMillis <= begunMillis && entry.has("prefix")) {
-          ends.lifted(Prefix.parseAnyLength(entry.required("prefix").asString()), atMillis);
-        } else if (atMillis <= begunMillis) {
-          ends.liftedAll(atMillis);
-        }
-      }
-    }
   }
 
   /** Once only: an attack that goes on is suspected again, and soon has a verdict. */
@@ -239,13 +224,31 @@ public final class NodeFollower implements AutoCloseable {
 
   private void ask(SecondLook asker) throws IOException, InterruptedException {
     Prefix prefix = asker.awaitQuestion();
+    asker.answered(prefix, WATCHED.contains(NodeApi.field(askAbout(prefix), "state")));
+  }
+
+  private void settleDoubt() throws IOException, InterruptedException {
+    Prefix prefix = ends.awaitDoubt();
+    boolean isSettled = false;
+    try {
+      String decision = askAbout(prefix);
+      isSettled = !NodeApi.flag(decision, "stale") && !NodeApi.flag(decision, "partial");
+    } finally {
+      if (!isSettled) {
+        ends.keepInDoubt(prefix);
+      }
+    }
+  }
+
+  /** Returns the node's decision, and notes whether the prefix is cleared. */
+  private String askAbout(Prefix prefix) throws IOException, InterruptedException {
     HttpResponse<String> answer = node.send(node.request("/v1/prefixes/" + prefix).build());
     if (answer.statusCode() != 200 && answer.statusCode() != 400) {
       throw new IOException("the node answered " + answer.statusCode());
     }
     if (NodeApi.number(answer.body(), "clear") >= QUORUM) {
-      ends.lifted(prefix, begunMillis);
+      ends.cleared(prefix);
     }
-    asker.answered(prefix, WATCHED.contains(NodeApi.field(answer.body(), "state")));
+    return answer.body();
   }
 }

@@ -10,11 +10,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.Allowlist;
+import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
@@ -86,24 +87,33 @@ record OutgoingBatch(
 
   /** Without what may accuse an allowed host. An entry does not say which of its hosts it means. */
   OutgoingBatch sparing(Allowlist allowed) throws IOException {
-    List<String> kept = entriesBut(prefix -> !allowed.subtractFrom(prefix).equals(List.of(prefix)));
+    List<String> kept =
+        entriesBut((prefix, _) -> !allowed.subtractFrom(prefix).equals(List.of(prefix)));
     return of(key, path, kept, madeMillis, forgeable, false);
   }
 
-  /** The body without the entries that can only mean an allowed host. */
-  String textOutside(Allowlist allowed) throws IOException {
-    return allowed.isEmpty()
-        ? text()
-        : "["
-            + String.join(",", entriesBut(prefix -> allowed.subtractFrom(prefix).isEmpty()))
-            + "]";
+  /** The body without the entries that can only mean an allowed host, or would undo a lift. */
+  String textOutside(Allowlist allowed, Outlet.Lifts lifts) throws IOException {
+    List<String> kept =
+        entriesBut((prefix, entry) ->
+            allowed.subtractFrom(prefix).isEmpty() || isVoid(prefix, entry, lifts));
+    return kept.size() == size ? text() : "[" + String.join(",", kept) + "]";
   }
 
-  private List<String> entriesBut(Predicate<Prefix> isSpared) throws IOException {
+  private boolean isVoid(Prefix prefix, JsonNode entry, Outlet.Lifts lifts) {
+    return entry.path("stance").asString("").equals("attack")
+        && lifts.voids(
+            prefix,
+            Category.valueOf(entry.required("category").asString().toUpperCase(Locale.ROOT)),
+            madeMillis);
+  }
+
+  private List<String> entriesBut(BiPredicate<Prefix, JsonNode> isSpared) throws IOException {
     var kept = new ArrayList<String>();
     for (JsonNode entry : JsonMapper.shared().readTree(text())) {
-      if (entry.path("outcome").asString("").equals("benign")
-          || !isSpared.test(Prefix.parse(entry.required("prefix").asString()))) {
+      if (!entry.has("prefix")
+          || entry.path("outcome").asString("").equals("benign")
+          || !isSpared.test(Prefix.parse(entry.required("prefix").asString()), entry)) {
         kept.add(entry.toString());
       }
     }

@@ -8,12 +8,21 @@ import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.Allowlist;
+import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.follow.Bookmark;
 
 /** Where entries go. For one thread. */
 public interface Outlet extends Closeable {
+  /** Tells which of the accusations that wait would undo a lift. */
+  interface Lifts {
+    boolean voids(Prefix prefix, Category category, long madeMillis);
+  }
+
+  /** From now on no entry goes out that those void. */
+  default void heed(Lifts lifts) {}
+
   /** Where the last run stopped. */
   @Nullable Bookmark bookmark();
 
@@ -31,7 +40,7 @@ public interface Outlet extends Closeable {
     return List.of();
   }
 
-  /** New entries wait for {@link #release}, in this run or a later one. */
+  /** Entries wait for {@link #release}, in this run or a later one. */
   default void holdForPolicy() {}
 
   /**

@@ -12,11 +12,12 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.entry.Prefix;
+import repmesh.sensor.detect.EndedBlocks;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Follows the networks that the fleet's policy allows. */
+/** Follows the networks that the fleet's policy allows, and its lifts. */
 final class PolicyPartners {
   /** The sensor's start waits for the first answer. */
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(3);
@@ -26,7 +27,7 @@ final class PolicyPartners {
 
   private final NodeApi node;
   private final Consumer<List<Prefix>> changed;
-  private final Consumer<JsonNode> interventions;
+  private final EndedBlocks ends;
   private String tag = "";
   private boolean isFromStaleNode;
   private Duration patience = FIRST_PATIENCE;
@@ -36,8 +37,8 @@ final class PolicyPartners {
   private volatile long answeredNanos;
   private volatile boolean wasAnswered;
 
-  PolicyPartners(NodeApi node, Consumer<List<Prefix>> changed, Consumer<JsonNode> interventions) {
-    this.interventions = interventions;
+  PolicyPartners(NodeApi node, Consumer<List<Prefix>> changed, EndedBlocks ends) {
+    this.ends = ends;
     this.node = node;
     this.changed = changed;
   }
@@ -71,6 +72,7 @@ final class PolicyPartners {
   private boolean ask() throws IOException, InterruptedException {
     HttpRequest request = node.request("/v1/policy?unless=" + tag).timeout(patience).build();
     patience = NodeApi.PATIENCE;
+    long askedMillis = System.currentTimeMillis();
     HttpResponse<String> answer = node.send(request);
     if (answer.statusCode() != 200) {
       failure = Delivery.answer(answer);
@@ -95,7 +97,7 @@ final class PolicyPartners {
           networks = List.copyOf(both);
         }
         endMillis = endsIn(policy.required("entries"));
-        interventions.accept(policy.path("interventions"));
+        noteLifts(policy, askedMillis);
         changed.accept(networks);
         allowed = networks;
         tag = policy.required("tag").asString();
@@ -111,6 +113,33 @@ final class PolicyPartners {
     return true;
   }
 
+  /**
+   * A lift is dated by the mesh's time, and records by clocks like ours. So a date is moved by as
+   * much as the two have been shown to differ.
+   */
+  private void noteLifts(JsonNode policy, long askedMillis) {
+    long aheadMillis = 0;
+    if (policy.has("mesh_time")) {
+      long meshMillis = millisOf(policy.required("mesh_time"));
+      aheadMillis =
+          Math.min(Math.max(meshMillis, askedMillis), System.currentTimeMillis()) - meshMillis;
+    }
+    for (JsonNode entry : policy.path("interventions")) {
+      if (entry.required("kind").asString().equals("lift")) {
+        long atMillis = millisOf(entry.required("since")) + aheadMillis;
+        if (entry.has("prefix")) {
+          ends.lifted(Prefix.parseAnyLength(entry.required("prefix").asString()), atMillis);
+        } else {
+          ends.liftedAll(atMillis);
+        }
+      }
+    }
+  }
+
+  private static long millisOf(JsonNode time) {
+    return Instant.parse(time.asString()).toEpochMilli();
+  }
+
   /** Of the networks whose allows all have an end. */
   Map<String, Long> endMillis() {
     return endMillis;
@@ -123,7 +152,7 @@ final class PolicyPartners {
         JsonNode until = entry.path("until");
         ends.merge(
             entry.required("prefix").asString(),
-            until.isString() ? Instant.parse(until.asString()).toEpochMilli() : Long.MAX_VALUE,
+            until.isString() ? millisOf(until) : Long.MAX_VALUE,
             Math::max);
       }
     }

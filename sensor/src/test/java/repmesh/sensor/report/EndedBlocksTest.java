@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
@@ -28,12 +29,16 @@ import repmesh.sensor.detect.Detectors;
 import repmesh.sensor.detect.Networks;
 import repmesh.sensor.read.Alert;
 import repmesh.sensor.read.Flow;
+import repmesh.sensor.read.Format;
+import repmesh.sensor.read.LogReader;
 import repmesh.sensor.read.Sighting;
 
 /** The detectors, with a follower of a stand-in for a node. */
 class EndedBlocksTest {
   private static final Prefix SOURCE = Prefix.parse("198.51.100.7/32");
   private static final Prefix SERVER = Prefix.parse("203.0.113.5/32");
+  private static final Prefix NETWORK = SOURCE.widenedTo(24);
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private final long beforeMillis = System.currentTimeMillis() - 30_000;
   private final Detectors detectors = new Detectors(Networks.usual());
@@ -45,6 +50,8 @@ class EndedBlocksTest {
   private final AtomicInteger emptyStreams = new AtomicInteger();
   private volatile String interventions = "";
   private volatile String decision = "{'state':'block'}";
+  private volatile long meshAheadMillis;
+  private final AtomicInteger polls = new AtomicInteger();
   private int port;
 
   EndedBlocksTest() throws IOException {
@@ -52,7 +59,14 @@ class EndedBlocksTest {
     node.createContext("/", it -> answer(it, decision));
     node.createContext(
         "/v1/policy",
-        it -> answer(it, "{'tag':'','entries':[],'interventions':[" + interventions + "]}"));
+        it ->
+            answerPoll(
+                it,
+                "{'tag':'','entries':[],'mesh_time':'"
+                    + Instant.ofEpochMilli(now() + meshAheadMillis)
+                    + "','interventions':["
+                    + interventions
+                    + "]}"));
     node.createContext("/v1/events", this::stream);
     node.start();
   }
@@ -128,20 +142,107 @@ class EndedBlocksTest {
     assertThat(detectors.answerTheMesh(now())).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "'prefix':'198.51.100.0/24',"})
+  void aLiftOfWhichNoEventTellsVoidsTracesUnreadRecordsAndWhatWasTold(String prefix)
+      throws InterruptedException {
+    fail(18, beforeMillis, detectors::see);
+    assertThat(alert(beforeMillis)).hasSize(1);
+    try (var _ = follower()) {
+      long startedMillis = now();
+      await().until(() -> now() > startedMillis);
+      interventions =
+          "{%s'kind':'lift','since':'%s'}".formatted(prefix, Instant.ofEpochMilli(now()));
+      int before = polls.get();
+      await().atMost(PATIENCE).until(() -> polls.get() > before + 2);
+    }
+    detectors.secondLook().watched(NETWORK);
+    assertThat(detectors.answerTheMesh(now())).isEmpty();
+    assertThat(fail(25, beforeMillis, detectors::see)).isEmpty();
+    assertThat(alert(now())).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 120_000, -120_000})
+  void aLiftIsDatedByOurClockWhateverTheMeshsTime(long aheadMillis) throws InterruptedException {
+    meshAheadMillis = aheadMillis;
+    interventions =
+        "{'kind':'lift','since':'%s'}".formatted(Instant.ofEpochMilli(beforeMillis + aheadMillis));
+    follower().close();
+    assertThat(alert(beforeMillis - 20_000)).isEmpty();
+    assertThat(alert(now())).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-50,0", "1,1"})
+  void aSessionCountsByItsEndAndNotByWhenSuricataLogsIt(int endedSeconds, int verdicts) {
+    detectors.endedBlocks().lifted(NETWORK, beforeMillis);
+    LogReader reader = Format.EVE.reader(SERVER::equals);
+    for (int i = 0; i < 20; i++) {
+      reader.read(
+          ("{'timestamp':'%s','event_type':'flow','src_ip':'198.51.100.7','src_port':%d,'dest_ip':'203.0.113.5',"
+                  + "'dest_port':22,'proto':'TCP','flow':{'pkts_toserver':14,'pkts_toclient':16,'bytes_toserver':2600,"
+                  + "'end':'%s','age':2},'tcp':{'tcp_flags_ts':'1b','tcp_flags_tc':'1b'}}")
+              .formatted(
+                  Instant.ofEpochMilli(now()),
+                  40_000 + i,
+                  Instant.ofEpochMilli(beforeMillis).plusSeconds(endedSeconds))
+              .replace('\'', '"'),
+          detectors::see);
+    }
+    assertThat(detectors.conclude()).hasSize(verdicts);
+  }
+
+  @Test
+  void clearsFromBeforeTheStartDelayNoReport() throws InterruptedException {
+    decision = "{'state':'none','clear':0.4}";
+    assertThat(alert(beforeMillis)).hasSize(1);
+    try (var _ = follower()) {
+      await().atMost(PATIENCE).until(() -> !alert(now()).isEmpty());
+    }
+    assertThat(alert(now())).isEmpty();
+  }
+
+  @Test
+  void norDoThoseThatTheNodeMissedWakeATrace() throws InterruptedException {
+    fail(18, beforeMillis, detectors::see);
+    detectors.secondLook().answered(NETWORK, false);
+    decision = "{'state':'watch','clear':0.4}";
+    follow(List.of("resend", "watch"));
+    assertThat(detectors.answerTheMesh(now())).isEmpty();
+  }
+
+  @Test
+  void withNoClearsSuchATraceIsReported() throws InterruptedException {
+    fail(18, beforeMillis, detectors::see);
+    detectors.secondLook().answered(NETWORK, false);
+    decision = "{'state':'watch','clear':0.1}";
+    follow(List.of("resend", "watch"));
+    assertThat(detectors.answerTheMesh(now())).hasSize(1);
+  }
+
+  private NodeFollower follower() throws InterruptedException {
+    URI address = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
+    return new NodeFollower(
+        new NodeApi(address, "token", NodeApi.plainHttp()),
+        detectors.secondLook(),
+        detectors.suspicions(),
+        detectors.vouching(),
+        detectors.endedBlocks(),
+        _ -> {});
+  }
+
+  private void answerPoll(HttpExchange exchange, String body) throws IOException {
+    polls.incrementAndGet();
+    answer(exchange, body);
+  }
+
   /** Until the follower has heard all, which shows when it asks for more. */
   private void follow(List<String> last) throws InterruptedException {
     streams.add(last);
-    URI address = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
-    try (var _ =
-        new NodeFollower(
-            new NodeApi(address, "token", NodeApi.plainHttp()),
-            detectors.secondLook(),
-            detectors.suspicions(),
-            detectors.vouching(),
-            detectors.endedBlocks(),
-            _ -> {})) {
+    try (var _ = follower()) {
       await()
-          .atMost(Duration.ofSeconds(60))
+          .atMost(PATIENCE)
           .until(() -> emptyStreams.get() > 0 && !detectors.secondLook().hasQuestions());
     }
   }

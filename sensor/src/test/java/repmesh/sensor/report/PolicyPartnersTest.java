@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import repmesh.sensor.StandInNode;
+import repmesh.sensor.detect.EndedBlocks;
 
 class PolicyPartnersTest {
   @Test
   void aStaleNodeCanAddAnAllowButOnlyAFreshOneEndsIt() throws Exception {
     try (var node = new StandInNode()) {
-      var partners = new PolicyPartners(node.api(), _ -> {}, _ -> {});
+      var partners = new PolicyPartners(node.api(), _ -> {}, new EndedBlocks());
       node.answerPolicyWith(200, "198.51.100.0/24");
       partners.poll();
       node.setStale(true);
