@@ -79,6 +79,18 @@ class UsedServicesTest {
         .containsExactly(SCAN);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10,0", "510,0", "520,1"})
+  void anyHourCountsAndNotOnlyThatOfTheFirstCall(int apartSeconds, int verdicts) throws Exception {
+    String call = "%d000,203.0.113.%d,198.51.100.8,443,completed,10,1300,0";
+    String calls =
+        call.formatted(SECOND - 3_560 - 7L * apartSeconds, 100)
+            + "\n"
+            + lines(8, i -> call.formatted(SECOND - (7L - i % 8) * apartSeconds, i));
+    assertThat(verdicts(Format.FLOWS, calls + scan(Format.FLOWS, "198.51.100.7")))
+        .hasSize(verdicts);
+  }
+
   @Test
   void provenGuessingFromAServiceInUseCounts() throws Exception {
     String guesses =

@@ -38,6 +38,7 @@ final class UsedServices {
 
   private static final class Hosts extends Recent.Reusable {
     final int[] hashes = new int[HOSTS];
+    final int[] seconds = new int[HOSTS];
     int count;
 
     @Override
@@ -45,13 +46,26 @@ final class UsedServices {
       count = 0;
     }
 
-    void add(int hash) {
+    /** Keeps each host's last call within the window, and tells whether there are enough. */
+    boolean add(int hash, long atMillis) {
+      int second = (int) (atMillis / 1000);
+      int kept = 0;
+      int last = second;
       for (int i = 0; i < count; i++) {
-        if (hashes[i] == hash) {
-          return;
+        // Seconds wrap around, and their differences do not mind.
+        if (Math.abs((long) (seconds[i] - second)) <= WINDOW_MILLIS / 1000) {
+          if (hashes[i] == hash) {
+            last = seconds[i] - second > 0 ? seconds[i] : second;
+          } else {
+            hashes[kept] = hashes[i];
+            seconds[kept++] = seconds[i];
+          }
         }
       }
-      hashes[count++] = hash;
+      hashes[kept] = hash;
+      seconds[kept] = last;
+      count = kept + 1;
+      return count == HOSTS;
     }
   }
 
@@ -86,11 +100,9 @@ final class UsedServices {
     if (lastMillis != null && Math.abs(atMillis - lastMillis) < RENEWAL_MILLIS) {
       return;
     }
-    Hosts hosts = dialled.use(service, atMillis, atMillis - WINDOW_MILLIS);
-    hosts.add((int) (host.v6() ? host.widenedTo(V6_HOST_LENGTH) : host).hash(SALT));
-    if (hosts.count == HOSTS) {
+    Hosts hosts = dialled.use(service, atMillis);
+    if (hosts.add((int) (host.v6() ? host.widenedTo(V6_HOST_LENGTH) : host).hash(SALT), atMillis)) {
       hosts.reset();
-      hosts.firstUsedMillis = atMillis;
       // A log that is read again must not take a saved time back.
       if (lastMillis == null || lastMillis < atMillis || !has(service, atMillis)) {
         put(service, atMillis);
