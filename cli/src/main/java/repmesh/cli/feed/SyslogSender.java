@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +24,10 @@ import tools.jackson.databind.node.ObjectNode;
  * Sends lines as in RFC 5424. Over TCP, a line break ends each. Syslog has no acknowledgements, and
  * a failure shows only after the lines that it cost, so the recent ones are kept and sent again.
  *
- * <p>A collector may close idle connections, and must not get the same lines for ever. A proxy with
- * nobody behind it closes in the same good order, once it has stopped dialling. Only a busy
- * connection tells them apart: the collector keeps it open, and the proxy does not.
+ * <p>A proxy with nobody behind it takes lines and closes in good order, just as a collector that
+ * limits a connection's age or silence. So only a connection that outlasts any dialling proves that
+ * its lines arrived. Until one has, the lines are owed, or a reset if they cannot be kept. How the
+ * connections end decides only when they are sent again, and never whether.
  */
 final class SyslogSender implements AutoCloseable {
   /** The facility local0, and the severity notice. */
@@ -50,7 +50,16 @@ final class SyslogSender implements AutoCloseable {
   /** A close is noticed only at the next check. */
   private static final Duration SLACK = Duration.ofSeconds(2);
 
-  private static final int BUSY_MILLIS = 500;
+  private static final Duration LEAST_BUSY = Duration.ofMillis(500);
+
+  /** From this round on, a connection is kept busy, since the others may have been too silent. */
+  private static final int BUSY_ROUND = 2;
+
+  /** From this round on, each brings a reset and is followed by a pause, which doubles. */
+  private static final int FAILED_ROUND = 3;
+
+  private static final Duration FIRST_PAUSE = Duration.ofMinutes(2);
+  private static final Duration LONGEST_PAUSE = Duration.ofHours(1);
 
   /** More than the socket buffers of both ends hold. */
   private static final int MOST_KEPT = 50_000;
@@ -65,8 +74,21 @@ final class SyslogSender implements AutoCloseable {
   /** Of idle connections. One may be a crash of the collector. */
   private int resets;
 
-  /** The longest that a connection has lasted which may have lost repeats, or -1 if none has. */
-  private long doubtedNanos = -1;
+  /** Whether a connection has ended, and the lines have not been sent again since. */
+  private boolean owesRepeats;
+
+  /** Whether lines have been forgotten that were not proved. */
+  private boolean owesReset;
+
+  // Since the last proof.
+  private int rounds;
+  private long pauseNanos;
+  private long longestNanos;
+
+  private long repeatedAtNanos;
+
+  /** For how long the last connection had been silent when it ended. */
+  private long silenceNanos;
 
   private final LongSupplier clockNanos;
   private long connectedAtNanos;
@@ -110,33 +132,21 @@ final class SyslogSender implements AutoCloseable {
   /** Throws if the collector is away. Once it is back, sends it what it may have missed. */
   void check() throws IOException {
     try {
-      if (hasHungUp()) {
-        judgeHangUp();
+      if (hasHungUp() || isLeftIdle()) {
+        if (isProved()) {
+          recent.removeIf(Sent::isRepeat);
+        }
+        endConnection();
       }
       openAtNanos = clockNanos.getAsLong();
-      if (stream == null && datagrams == null && !recent.isEmpty()) {
-        List<Sent> again =
-            recent.stream()
-                .map(sent -> new Sent(sent.message, clockNanos.getAsLong(), true))
-                .toList();
-        write(again);
-        recent.clear();
-        recent.addAll(again);
-        if (doubtedNanos >= 0 && doubtedNanos <= LEAST_IDLE.toNanos()) {
-          keepBusy(again.getLast());
-        }
-      }
-      boolean isOnTrial = stream != null && openAtNanos - connectedAtNanos <= trialNanos();
-      if (isOnTrial && !recent.isEmpty() && openAtNanos - wroteAtNanos > doubtedNanos / 3) {
+      if (owesRepeats && (!isPausing() || hasOutlastedTheOthers())) {
+        repeat();
+      } else if (owesRepeats) {
+        write(List.of()); // An empty connection shows when the far end changes, and costs no line.
+      } else if (isOnTrial()
+          && !recent.isEmpty()
+          && openAtNanos - wroteAtNanos > Math.max(silenceNanos / 2, LEAST_BUSY.toNanos())) {
         write(List.of(recent.getLast()));
-      }
-      // Some collectors reset idle connections, and each reset would bring all lines again.
-      if (resets > 1
-          && !isOnTrial
-          && stream != null
-          && !stream.isOutputShutdown()
-          && openAtNanos - wroteAtNanos > LEAST_IDLE.toNanos()) {
-        stream.shutdownOutput();
       }
     } catch (IOException e) {
       throw failed(e);
@@ -145,6 +155,13 @@ final class SyslogSender implements AutoCloseable {
     while (!recent.isEmpty()
         && (recent.size() > MOST_KEPT || recent.element().atNanos - sureNanos < 0)) {
       recent.remove();
+      owesReset |= isTcp;
+    }
+    if (isProved()) {
+      owesReset = false;
+      rounds = 0;
+      pauseNanos = 0;
+      longestNanos = 0;
     }
   }
 
@@ -162,43 +179,58 @@ final class SyslogSender implements AutoCloseable {
     }
   }
 
-  /** For how long a connection is kept busy, to outlast those that were closed. */
-  private long trialNanos() {
-    return doubtedNanos < 0
-        ? -1
-        : Math.clamp(2 * doubtedNanos, LEAST_IDLE.toNanos(), LONGEST_DIALLING.toNanos());
+  /** As of the last check that found the connection open. */
+  private long ageNanos() {
+    return stream == null ? 0 : Math.max(0, openAtNanos - connectedAtNanos);
   }
 
-  /** Forgets the repeats if the connection has shown a collector. Throws if it has shown none. */
-  private void judgeHangUp() throws IOException {
-    boolean wasOurWish = Objects.requireNonNull(stream).isOutputShutdown();
+  private boolean isProved() {
+    return !owesRepeats && ageNanos() > LONGEST_DIALLING.toNanos();
+  }
+
+  private boolean isOnTrial() {
+    return stream != null && rounds >= BUSY_ROUND && !isProved();
+  }
+
+  private boolean isPausing() {
+    return owesRepeats && clockNanos.getAsLong() - repeatedAtNanos < pauseNanos;
+  }
+
+  private boolean hasOutlastedTheOthers() {
+    return ageNanos() > Math.min(2 * longestNanos + SLACK.toNanos(), LONGEST_DIALLING.toNanos());
+  }
+
+  /** Some collectors reset idle connections, and each reset would bring all lines again. */
+  private boolean isLeftIdle() {
+    return resets > 1
+        && stream != null
+        && !isOnTrial()
+        && openAtNanos - wroteAtNanos > LEAST_IDLE.toNanos();
+  }
+
+  private void endConnection() throws IOException {
+    if (stream != null) {
+      longestNanos = Math.max(longestNanos, isProved() ? 0 : ageNanos());
+      silenceNanos = openAtNanos - wroteAtNanos;
+    }
+    owesRepeats |= owesReset || !recent.isEmpty();
     close();
-    long lastedNanos = Math.max(0, openAtNanos - connectedAtNanos);
-    boolean wasBusy = lastedNanos <= trialNanos();
-    boolean wasIdleTimeout =
-        doubtedNanos >= 0
-            && !wasBusy
-            && openAtNanos - wroteAtNanos <= doubtedNanos + SLACK.toNanos();
-    if (wasOurWish || wasIdleTimeout || lastedNanos > LONGEST_DIALLING.toNanos()) {
-      recent.removeIf(Sent::isRepeat);
-      doubtedNanos = -1;
-    } else if (recent.stream().anyMatch(Sent::isRepeat)) {
-      doubtedNanos = Math.max(doubtedNanos, lastedNanos);
-      if (wasBusy) {
-        throw new IOException("it closes busy connections, as a proxy with no collector does");
-      }
-    }
   }
 
-  /** For an idle timeout that may be shorter than the time between two checks. */
-  private void keepBusy(Sent last) throws IOException {
-    Socket open = Objects.requireNonNull(stream);
-    open.setSoTimeout(BUSY_MILLIS);
-    while (openAtNanos - connectedAtNanos <= trialNanos() && !hasHungUp()) {
-      openAtNanos = clockNanos.getAsLong();
-      write(List.of(last));
+  private void repeat() throws IOException {
+    long nowNanos = clockNanos.getAsLong();
+    List<Sent> again = recent.stream().map(sent -> new Sent(sent.message, nowNanos, true)).toList();
+    write(again);
+    recent.clear();
+    recent.addAll(again);
+    repeatedAtNanos = nowNanos;
+    rounds += isTcp ? 1 : 0;
+    if (rounds >= FAILED_ROUND) {
+      pauseNanos = Math.clamp(2 * pauseNanos, FIRST_PAUSE.toNanos(), LONGEST_PAUSE.toNanos());
     }
-    open.setSoTimeout(1);
+    failures += owesReset || rounds >= FAILED_ROUND ? 1 : 0;
+    owesRepeats = false;
+    owesReset = false;
   }
 
   private static String format(String host, ObjectNode line) {
@@ -211,7 +243,7 @@ final class SyslogSender implements AutoCloseable {
 
   private IOException failed(IOException cause) throws IOException {
     failures++;
-    close();
+    endConnection();
     String why =
         cause instanceof PortUnreachableException ? "its port is closed" : cause.getMessage();
     return new IOException("cannot send to %s: %s".formatted(target, why), cause);
@@ -226,7 +258,7 @@ final class SyslogSender implements AutoCloseable {
       String text =
           messages.stream().map(sent -> sent.message + "\n").collect(Collectors.joining());
       streamTo(address).getOutputStream().write(text.getBytes(UTF_8));
-      wroteAtNanos = clockNanos.getAsLong();
+      wroteAtNanos = messages.isEmpty() ? wroteAtNanos : clockNanos.getAsLong();
       return;
     }
     for (Sent sent : messages) {
@@ -236,12 +268,13 @@ final class SyslogSender implements AutoCloseable {
   }
 
   private Socket streamTo(InetSocketAddress address) throws IOException {
-    if (stream == null || stream.isOutputShutdown()) {
-      close();
+    if (stream == null) {
+      connectedAtNanos = clockNanos.getAsLong(); // One that fails has lasted no time.
       stream = new Socket();
       stream.connect(address, DIALLING_MILLIS);
       stream.setSoTimeout(1);
       connectedAtNanos = clockNanos.getAsLong();
+      wroteAtNanos = connectedAtNanos;
     }
     return stream;
   }
@@ -257,7 +290,10 @@ final class SyslogSender implements AutoCloseable {
     return datagrams;
   }
 
-  /** Whether the collector has closed in good order. Any other end is thrown. */
+  /**
+   * Whether the collector has closed in good order. Any other end is thrown, unless a reset is to
+   * come anyway.
+   */
   private boolean hasHungUp() throws IOException {
     try {
       if (datagrams != null) {
@@ -268,6 +304,9 @@ final class SyslogSender implements AutoCloseable {
       return false;
     } catch (IOException e) {
       resets++;
+      if (rounds >= FAILED_ROUND) {
+        return true;
+      }
       throw e;
     }
   }

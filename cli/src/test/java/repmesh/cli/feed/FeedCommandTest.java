@@ -20,7 +20,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -199,59 +198,6 @@ final class FeedCommandTest {
         collector.receive(packet);
         assertThat(new String(packet.getData(), UTF_8)).contains("allow");
       }
-    }
-  }
-
-  @Test
-  @Timeout(60)
-  void aCollectorThatSoonClosesIdleConnectionsGetsNoRepeatsForEver() throws IOException {
-    try (var collector = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        var sender = new SyslogSender(URI.create("tcp://127.0.0.1:" + collector.getLocalPort()))) {
-      sender.send(
-          "a",
-          List.of(JsonNodeFactory.instance.objectNode().put("event", "allow").put("time", "-")));
-      collector.setSoTimeout(100);
-      assertThatThrownBy(
-              () -> {
-                for (int connections = 0; connections < 6; connections++) {
-                  try (Socket idle = collector.accept()) {
-                    idle.getInputStream()
-                        .skipNBytes(Math.max(1, idle.getInputStream().available()));
-                  }
-                  sender.check();
-                }
-              })
-          .isInstanceOf(SocketTimeoutException.class);
-    }
-  }
-
-  @Test
-  void aCollectorThatResetsIdleConnectionsIsLeftNoneToReset() throws IOException {
-    try (var collector = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        var sender = new SyslogSender(URI.create("tcp://127.0.0.1:" + collector.getLocalPort()))) {
-      sender.send(
-          "a",
-          List.of(JsonNodeFactory.instance.objectNode().put("event", "allow").put("time", "-")));
-      for (int resets = 0; resets < 2; resets++) {
-        try (Socket idle = collector.accept()) {
-          idle.setSoLinger(true, 0);
-        }
-        assertThatThrownBy(sender::check).hasMessageContaining("reset");
-        sender.check();
-      }
-
-      try (Socket idle = collector.accept()) {
-        idle.setSoTimeout(PATIENCE_MILLIS);
-        var all = threads.submit(() -> idle.getInputStream().readAllBytes());
-        while (!all.isDone()) {
-          sender.check();
-        }
-        assertThat(all.resultNow()).asString(UTF_8).hasLineCount(1);
-      }
-      sender.check();
-      assertThat(sender.failures()).isEqualTo(2);
-      collector.setSoTimeout(100);
-      assertThatThrownBy(collector::accept).isInstanceOf(SocketTimeoutException.class);
     }
   }
 

@@ -8,15 +8,18 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
-import java.util.List;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.JsonNodeFactory;
 
-/** Connections that are closed in good order, by a clock that the test moves. */
+/** Connections that are closed, by a clock that the test moves. */
 @Timeout(60)
 final class SyslogSenderTest {
   private final ServerSocket far = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
@@ -26,8 +29,7 @@ final class SyslogSenderTest {
   SyslogSenderTest() throws IOException {
     far.setSoTimeout(30_000);
     sender = new SyslogSender(URI.create("tcp://127.0.0.1:" + far.getLocalPort()), () -> nowNanos);
-    sender.send(
-        "a", List.of(JsonNodeFactory.instance.objectNode().put("event", "allow").put("time", "-")));
+    send("allow", 1);
   }
 
   @AfterEach
@@ -46,15 +48,108 @@ final class SyslogSenderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {8, 20, 127})
+  @ValueSource(ints = {3, 8, 20, 127})
   void anIdleTimeoutCausesNoResetAndItsRepeatsEnd(int seconds) throws IOException {
     for (int connections = 0; connections < 3; connections++) {
       assertThat(serve(seconds, true)).contains("allow");
     }
-    sender.send(
-        "a", List.of(JsonNodeFactory.instance.objectNode().put("event", "next").put("time", "-")));
+    send("next", 1);
     assertThat(serve(seconds, true)).contains("next").doesNotContain("allow");
     assertThat(sender.failures()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6,15", "6,19", "1,7", "20,55", "60,127"})
+  void aProxyThatGivesUpLaterThanBeforeLosesNoLine(int first, int later) throws IOException {
+    serve(first, false);
+    serve(first, false);
+    serve(later, false);
+    assertThat(serve(later, false)).contains("allow");
+  }
+
+  @Test
+  void aCollectorThatLimitsTheAgeOfConnectionsGetsRepeatsEverMoreRarely() throws IOException {
+    var repeatedAtSeconds = new ArrayList<Long>();
+    int mended = 0;
+    while (seconds() < 2 * 3_600) {
+      long seconds = seconds();
+      if (sender.failures() > mended) {
+        mended = sender.failures();
+        send("reset", 1);
+      }
+      if (!serve(60, false).isEmpty()) {
+        repeatedAtSeconds.add(seconds);
+      }
+    }
+    assertThat(sender.failures()).isBetween(5, 7);
+    assertThat(repeatedAtSeconds).filteredOn(at -> at > 3_000).hasSizeBetween(1, 2);
+  }
+
+  @Test
+  void aCollectorThatReturnsDuringAPauseNeedNotWaitForItsEnd() throws IOException {
+    for (int connections = 0; connections < 4; connections++) {
+      serve(6, false);
+    }
+    assertThat(serve(6, false)).isEmpty();
+    int failures = sender.failures();
+    assertThat(serve(20, false)).contains("allow");
+    assertThat(sender.failures()).isGreaterThan(failures);
+  }
+
+  @Test
+  void linesThatAreTooManyToKeepBringAResetIfTheirConnectionProvedNothing() throws IOException {
+    try (Socket proxy = far.accept()) {
+      var reader = Thread.ofVirtual().start(() -> drain(proxy));
+      send("block", 50_000);
+      sender.check();
+      assertThat(sender.failures()).isZero();
+      Thread.ofVirtual().start(this::drainNext);
+      proxy.shutdownOutput();
+      while (reader.isAlive()) {
+        sender.check();
+      }
+    }
+    assertThat(sender.failures()).isPositive();
+  }
+
+  @Test
+  void aCollectorThatResetsIdleConnectionsIsLeftNoneToReset() throws IOException {
+    for (int resets = 1; resets <= 2; resets++) {
+      try (Socket idle = far.accept()) {
+        pass(8);
+        idle.setSoLinger(true, 0);
+      }
+      while (sender.failures() < resets) {
+        checkAsTheFeedDoes();
+      }
+      sender.check();
+    }
+    try (Socket link = far.accept()) {
+      pass(200);
+      // It ends only if the sender has closed.
+      assertThat(link.getInputStream().readAllBytes()).asString(UTF_8).contains("allow");
+    }
+    send("next", 1);
+    assertThat(serve(3, true)).contains("next").doesNotContain("allow");
+    assertThat(sender.failures()).isEqualTo(2);
+  }
+
+  private void pass(int seconds) throws IOException {
+    for (int i = 0; i < seconds; i++) {
+      nowNanos += TimeUnit.SECONDS.toNanos(1);
+      sender.check();
+    }
+  }
+
+  private long seconds() {
+    return TimeUnit.NANOSECONDS.toSeconds(nowNanos);
+  }
+
+  private void send(String event, int lines) throws IOException {
+    sender.send(
+        "a",
+        Collections.nCopies(
+            lines, JsonNodeFactory.instance.objectNode().put("event", event).put("time", "-")));
   }
 
   /** Closes the next connection so long after its start, or after its last line. */
@@ -65,8 +160,7 @@ final class SyslogSenderTest {
         int ready = link.getInputStream().available();
         got.append(new String(link.getInputStream().readNBytes(ready), UTF_8));
         left = sinceLastLine && ready > 0 ? seconds : left;
-        nowNanos += TimeUnit.SECONDS.toNanos(1);
-        sender.check();
+        pass(1);
       }
       link.shutdownOutput();
       // The sender closes its end once it has noticed.
@@ -84,6 +178,14 @@ final class SyslogSenderTest {
       sender.check();
     } catch (IOException _) {
       // It counts among the failures.
+    }
+  }
+
+  private void drainNext() {
+    try (Socket link = far.accept()) {
+      drain(link);
+    } catch (IOException _) {
+      // The test is over.
     }
   }
 
