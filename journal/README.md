@@ -143,6 +143,7 @@ Folders:
 
 - [Flows that are sampled, have no flags, or show one direction](sensor-sampled-flows.md)
 - [Judging flows by what holds under every reading](sensor-lower-bounds.md)
+- [Lifts at the sensor](lifts-at-the-sensor.md)
 - [Real tools' records: versions, counts, relays and tunnels](sensor-real-records.md)
 - [Sparing the services that a site uses](services-in-use.md)
 - [Stopping a watched source at first sight](first-sight.md)
@@ -181,6 +182,7 @@ Folders:
 - [Requests that take long](long-requests.md)
 - [The fleet's health, from any node](fleet-status.md)
 - [The package, tokens and TLS](package.md)
+- [When a syslog line counts as delivered](syslog-delivery.md)
 - [Why, after a change of roster](why-after-a-change-of-roster.md)
 
 **Upgrades**

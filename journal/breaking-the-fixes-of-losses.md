@@ -16,6 +16,8 @@ Nobody has yet tried to break the fixes that those finds led to, or those of the
 
 ## Causes of the open ones, by reading
 
+The first seven have been fixed since: see [lifts at the sensor](lifts-at-the-sensor.md) and [syslog](syslog-delivery.md).
+
 | case | cause |
 |---|---|
 | returning-nodes-undo-a-lift | No event tells of the end, and the sensor recalls no lift from after its own start |

@@ -472,10 +472,12 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [One record before the sampling rate hid a flood](late-rate-hides-flood.md)
 - [late-records-repeat-verdicts](late-records-repeat-verdicts.md)
 - [A late renewal undid a removal](late-renewal-undoes-removal.md)
+- [late-sessions-undo-a-lift](late-sessions-undo-a-lift.md)
 - [liar-says-it-slept](liar-says-it-slept.md)
 - [liar-splits-a-lift](liar-splits-a-lift.md)
 - [Liars and one slow seat slowed the liars' own scoring](liars-lengthen-gap.md)
 - [lift-missed-after-outage](lift-missed-after-outage.md)
+- [lift-since-mutes-an-unblocked-attack](lift-since-mutes-an-unblocked-attack.md)
 - [lift-wakes-old-evidence](lift-wakes-old-evidence.md)
 - [lifted-block-returns-in-pause](lifted-block-returns-in-pause.md)
 - [lifted-local-returns-at-restart](lifted-local-returns-at-restart.md)
@@ -492,6 +494,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [log-tail-is-head: `log` showed the first entries in place of the last](log-tail-is-head.md)
 - [long-absent-seat-stops-start](long-absent-seat-stops-start.md)
 - [long-outage-accuses](long-outage-accuses.md)
+- [long-syslog-outage](long-syslog-outage.md)
 - [longer-life-revives-local](longer-life-revives-local.md)
 - [lookup-misses-changes](lookup-misses-changes.md)
 - [lookup-outlives-outage](lookup-outlives-outage.md)
@@ -548,6 +551,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [old-backup-ends-reads: a holder that knew itself restored still ended reads](old-backup-ends-reads.md)
 - [A restored data folder revived voided entries](old-backup-revives-policy.md)
 - [old-blocks-given-up](old-blocks-given-up.md)
+- [old-clears-delay-a-report](old-clears-delay-a-report.md)
 - [old-flows-dated-now](old-flows-dated-now.md)
 - [old-receipt-acknowledges: a 200 counted a disk that was long gone](old-receipt-acknowledges.md)
 - [A backup from before the upgrade undid `allow remove`](old-release-backup-revives-allow.md)
@@ -678,6 +682,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [retirement-ignores-keepers: a roster could retire a log's only running holders](retirement-ignores-keepers.md)
 - [retirement-makes-forgery-final: a thief led the seats that stayed to displace an acknowledged page](retirement-makes-forgery-final.md)
 - [retries-spend-the-budget](retries-spend-the-budget.md)
+- [returning-nodes-undo-a-lift](returning-nodes-undo-a-lift.md)
 - [reweigh-unmarks-waiting-lift](reweigh-unmarks-waiting-lift.md)
 - [rig-falls-behind: the rig's test fails on a full machine (open)](rig-falls-behind.md)
 - [rig-restart-missing: the rig's seats acknowledged a page that they never heard](rig-restart-missing.md)
@@ -756,6 +761,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [The status failed at a wiped node that had kept a guest's log](status-500-for-unknown-guest.md)
 - [steady-blocks-raise-surge-alert: missing samples passed for quiet ones](steady-blocks-raise-surge-alert.md)
 - [stop-drops-last-verdicts](stop-drops-last-verdicts.md)
+- [stopped-sensors-undo-lift-since](stopped-sensors-undo-lift-since.md)
 - [strangers-cut-bouncers](strangers-cut-bouncers.md)
 - [suspension-guess](suspension-guess.md)
 - [swept-too-soon](swept-too-soon.md)
@@ -764,6 +770,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [syslog-loses-lines](syslog-loses-lines.md)
 - [syslog-repeats-for-ever](syslog-repeats-for-ever.md)
 - [A collector that resets idle connections got every line for ever](syslog-reset-repeats.md)
+- [syslog-takes-slower-proxy-for-idle](syslog-takes-slower-proxy-for-idle.md)
 - [taxii-drops-revocations: revocations were trimmed before anyone could fetch them](taxii-drops-revocations.md)
 - [taxii-filter-hangs-api](taxii-filter-hangs-api.md)
 - [taxii-ids-change-at-restart](taxii-ids-change-at-restart.md)
@@ -803,6 +810,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [An upgrade shortened blocks](upgrade-shortens-blocks.md)
 - [An upgrade after new keys waited for every seat](upgrade-stale-after-new-keys.md)
 - [upgrade-stays-stale: no way out for a block that came during the stop](upgrade-stays-stale.md)
+- [use-window-forgets](use-window-forgets.md)
 - [verify-ignores-threshold](verify-ignores-threshold.md)
 - [verify-skips-a-mark](verify-skips-a-mark.md)
 - [A change that a roster had voided was confirmed](voided-change-confirmed.md)
@@ -812,6 +820,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [waiting-clears-delay-lifts](waiting-clears-delay-lifts.md)
 - [waiting-lift-forgotten](waiting-lift-forgotten.md)
 - [waiting-lift](waiting-lift.md)
+- [waiting-verdicts-undo-a-lift](waiting-verdicts-undo-a-lift.md)
 - [weightless-seats-certify](weightless-seats-certify.md)
 - [weightless-seats-set-time](weightless-seats-set-time.md)
 - [why-at-differs](why-at-differs.md)

@@ -10,4 +10,4 @@
 
 **Test.** `SyslogSenderTest`
 
-**Cost.** A collector with an idle timeout under 3 minutes gets the recent lines once more than before, and the last one about six times. If over 50,000 lines go into a proxy whose collector is back by the next connection or the one after, the oldest are still lost with no `reset`.
+**Cost.** A collector with an idle timeout under 3 minutes gets the recent lines once more than before, and the last one about six times. If over 50,000 lines go into a proxy whose collector is back by the next connection or the one after, the oldest were still lost with no `reset`. [One rule](../syslog-delivery.md) has replaced this fix.

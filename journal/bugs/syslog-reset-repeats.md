@@ -8,6 +8,6 @@
 
 **Fix.** After two resets the feed ends a connection in good order once it has been idle for 5 s.
 
-**Test.** `FeedCommandTest.aCollectorThatResetsIdleConnectionsIsLeftNoneToReset`.
+**Test.** `SyslogSenderTest.aCollectorThatResetsIdleConnectionsIsLeftNoneToReset`.
 
 **Cost.** From then on each line comes twice, as it does at a collector that closes idle connections itself.
