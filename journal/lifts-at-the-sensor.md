@@ -26,3 +26,7 @@ These were reasoned, and not built.
 | Repeat every unblocked attack after a restart, with no question | A restart would post verdicts twice |
 | Drop waiting verdicts at every end of a block | A node that returns with an empty disk seems to have ended all its blocks |
 | Have the node list its certified clears | It walks every prefix on the core's thread, and a node that returns has them only once it is fresh |
+
+## What is left
+
+An alarm goes out with no question, so unread records and waiting verdicts still undo clears that the sensor has missed (unread-records-undo-clears). The node's answer gives no date for clears. To drop alarms on that answer would lose an attack that came after them, in every log that is read once. It needs dated clears, for thousands of prefixes at a time.

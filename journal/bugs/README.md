@@ -321,6 +321,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [confirmations-dropped](confirmations-dropped.md)
 - [One seat's confirmations made every node run out of memory](confirmations-kill-every-node.md)
 - [Many confirmed prefixes stalled every node once a minute](confirmations-stall-every-minute.md)
+- [console-labels](console-labels.md)
 - [console-strikes-live-block](console-strikes-live-block.md)
 - [copy-hides-honeypot](copy-hides-honeypot.md)
 - [copytruncate](copytruncate.md)

@@ -59,6 +59,7 @@ public record PolicyView(
     /** For an operator. */
     public String sentence() {
       String note = change.note().isEmpty() ? "" : " (" + change.note() + ")";
+      note += signers.size() > 1 ? ", signed by " + String.join(" and ", signers) : "";
       if (change.isIntervention()) {
         return "The key %s %s%s.".formatted(author, Interventions.describe(change), note);
       }

@@ -9,6 +9,9 @@ import { follow, refresh } from "./rounds.js";
 
 const MARKS = { local: "only here", early: "early", paused: "paused", limit: "limited", denied: "denied" };
 
+/** What it means if a row goes before its time. The node does not say why a limit or an early block did. */
+const EARLY_ENDS = { early: "ended", limit: "ended", denied: "removed" };
+
 const ROWS = 100;
 
 /** A row that slid from under a moving pointer could not be clicked. */
@@ -73,7 +76,7 @@ async function withEnded(list, ask) {
   const justGone = gone.filter((row) => !row.endedAs).map((row) => row.prefix);
   const [states, status] = await Promise.all([statesOf(justGone, ask), justGone.length > 0 && ask("v1/status")]);
   const goesOn = ({ prefix, state }) => states.get(prefix) === state || cutUp.has(around(prefix)[0]) || around(prefix).some((wider) => listed.has(wider));
-  const end = ({ prefix, until }) => (states.get(prefix) === "allowed" ? "allowed" : Date.parse(until) <= Date.parse(status.mesh_time) ? "expired" : "lifted");
+  const end = ({ prefix, state, until }) => (states.get(prefix) === "allowed" ? "allowed" : Date.parse(until) <= Date.parse(status.mesh_time) ? "expired" : (EARLY_ENDS[state] ?? "lifted"));
   const ended = gone.filter((row) => row.endedAs || !goesOn(row)).map((row) => ({ endedAs: end(row), ...row }));
   return { ...list, rows: [...live, ...ended] };
 }

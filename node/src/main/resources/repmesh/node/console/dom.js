@@ -65,10 +65,14 @@ const CLOCK = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
 const DATE = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" });
 const HALF_A_DAY_MS = 43_200_000;
 
+export const ZONE = CLOCK.resolvedOptions().timeZone;
+
 export const count = (n) => WHOLE.format(n);
 export const percent = (share) => `${(100 * share).toFixed(1)}%`;
 export const clock = (time) => CLOCK.format(new Date(time));
 export const when = (time) => (Math.abs(new Date(time) - Date.now()) < HALF_A_DAY_MS ? CLOCK : DATE).format(new Date(time));
+/** The node's sentences give times in UTC. */
+export const localTimes = (text) => text.replace(/\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?Z/g, (time) => (isNaN(Date.parse(time)) ? time : when(time)));
 export const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 
 export function duration(ms) {

@@ -1,6 +1,6 @@
 // What an operator would check first, each with a light.
 
-import { $, count, duration, el, percent, refill } from "./dom.js";
+import { $, ZONE, count, duration, el, localTimes, percent, refill } from "./dom.js";
 
 const LATE_NEWS_MS = 5_000;
 const BUSY_CORE_MS = 500;
@@ -26,8 +26,9 @@ export function showHealth(mesh, status) {
     check(clockErrorMs <= WRONG_CLOCK_MS, "warn", "Clock", clockErrorMs ? `${duration(clockErrorMs)} off` : "agrees"),
     check(!status.forked.length, "warn", "Forked logs", status.forked.length ? count(status.forked.length) : "none"),
     check(true, "warn", "Roster", `version ${status.roster_version}`),
+    check(true, "warn", "Times shown", ZONE),
     status.enforcers.map(enforcer),
-    status.warnings.map((text) => el("li.warning", text)),
+    status.warnings.map((text) => el("li.warning", localTimes(text))),
   );
 }
 

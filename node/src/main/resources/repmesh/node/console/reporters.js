@@ -1,6 +1,6 @@
 // The outliers and the least credible reporters, or those that the filter names.
 
-import { $, count, credibilityCell, el, notice, pill, refill, set, table } from "./dom.js";
+import { $, count, credibilityCell, el, localTimes, notice, pill, refill, set, table } from "./dom.js";
 import { follow } from "./rounds.js";
 
 const ROWS = 100;
@@ -67,7 +67,7 @@ function rows(reporter) {
     el("td.num", mark(reporter)),
   );
   if (reporter.id !== openId && !$("reporter-outliers").checked) return [line];
-  const reason = el("td.reason", reporter.reason ?? "In full credit.", reporter.outlier && el("p", reporter.outlier), el("p.mono.soft", reporter.id));
+  const reason = el("td.reason", localTimes(reporter.reason ?? "In full credit."), reporter.outlier && el("p", reporter.outlier), el("p.mono.soft", reporter.id));
   return [line, el("tr", set(reason, { colSpan: 4 }))];
 }
 

@@ -27,7 +27,7 @@ export function showTiles(mesh, status) {
   const decided = (n) => (mesh.state === "syncing" ? "–" : count(n));
   const heardSites = mesh.sites.filter((site) => site.heard > 0).length;
   show(tiles.blocks, decided(mesh.blocks), `certified, at ${percent(status.threshold)} support or more${mesh.paused > 0 ? `; ${count(mesh.paused)} paused` : ""}`);
-  show(tiles.watched, decided(mesh.watched), `and ${decided(mesh.limited)} limited, ${decided(mesh.local + mesh.early)} blocked only here`);
+  show(tiles.watched, decided(mesh.watched), `and ${decided(mesh.limited)} limited, ${decided(mesh.local)} blocked only here${mesh.early > 0 ? `, ${count(mesh.early)} early` : ""}`);
   show(tiles.heard, [count(mesh.heard), el("span", ` / ${count(mesh.seats)}`)],
     `in ${count(heardSites)} of ${plural(mesh.sites.length, "site")}`);
   show(tiles.credibility, mesh.credibility.toFixed(2), `${plural(mesh.discredited, "seat")} discredited`);

@@ -2,7 +2,7 @@
 
 import { get, sleep } from "./api.js";
 import { listPauseMs } from "./blocks.js";
-import { $, bar, clock, count, credibilityCell, el, notice, percent, pill, plural, refill, set, table, when, whyLink } from "./dom.js";
+import { $, bar, clock, count, credibilityCell, el, localTimes, notice, percent, pill, plural, refill, set, table, when, whyLink } from "./dom.js";
 import { follow, refresh } from "./rounds.js";
 
 const ROWS = 200;
@@ -132,7 +132,7 @@ function draw() {
   refill(
     $("why"),
     heading(why.state === "allowed" || why.state === "denied" ? why.asked : why.prefix, ...marks),
-    el("div.finding", el("p", why.summary), blocksInside(), scale(why), facts(why), others(why.others)),
+    el("div.finding", el("p", localTimes(why.summary)), blocksInside(), scale(why), facts(why), others(why.others)),
     el("div.evidence", verdicts(why.verdicts), el("p.soft", progress(why), found.isGivenUp && !why.search.done && " The search is slow. Ask again to go on.")),
   );
   $("why").querySelector(".scroll")?.scrollTo(0, scrolled);
@@ -159,12 +159,14 @@ function scale({ support, clear, threshold, evidence }) {
 
 function facts(why) {
   const fact = (name, value) => el("div", el("dt", name), el("dd", value));
+  // The times are those of the quorum's block, which another state may override.
+  const isOverridden = ["allowed", "denied", "paused"].includes(why.state);
   return el(
     "dl",
     fact("Threshold", percent(why.threshold)),
     fact("Sites", count(Math.max(why.sites, why.evidence.sites))),
-    why.since && fact("Since", when(why.since)),
-    why.until && fact("Until", when(why.until)),
+    why.since && fact(isOverridden ? "Quorum since" : "Since", when(why.since)),
+    why.until && fact(isOverridden ? "Quorum held until" : "Until", when(why.until)),
   );
 }
 

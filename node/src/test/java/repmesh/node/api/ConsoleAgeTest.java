@@ -135,6 +135,7 @@ final class ConsoleAgeTest {
     browser.see("#why", "Denied by the policy. The mesh does not block it");
     block("45.3.4.0/24");
     browser.see("#why", "and the mesh blocks 45.3.4.0/24 too");
+    browser.see("#why dl", "Quorum held until");
     browser.enter("#within", "45.3.4.0/24");
     browser.see("#block-kinds", "1 by the mesh, 1 denied");
     browser.see("#block-count", texts -> texts.containsExactly("1 in 45.3.4.0/24"));

@@ -81,7 +81,11 @@ final class ConsoleUseTest {
     Awaitility.await().until(() -> mesh.client(0).post("/v1/policy/changes", lift).status() == 200);
 
     browser.see("#interventions", prefix, "key-0 and key-1", "<b>ticket 7</b>");
-    browser.see("#why", "key-0 lifted " + prefix);
+    browser.see("#why", "key-0 lifted " + prefix, "signed by key-0 and key-1");
+    browser.see(
+        "#why .finding > p",
+        texts -> texts.isNotEmpty().noneMatch(it -> it.matches(".*\\dT\\d.*")));
+    browser.see("#health", "Times shown");
   }
 
   @Test
@@ -143,6 +147,10 @@ final class ConsoleUseTest {
     browser.see("#why h2", "RATE-LIMITED");
     browser.see("#block-list", "45.4.3.0/24 early", "45.4.4.0/24 limited");
     browser.see("#block-kinds", "1 early, 1 limited");
+    browser.see("#tiles .watched", "0 blocked only here, 1 early");
+
+    mesh.say("clear", List.of("45.4.3.0/24"), 0, 1, 2, 3, 4, 5);
+    browser.see("#block-list .ended", "45.4.3.0/24 ended");
   }
 
   @Test
