@@ -135,9 +135,10 @@ Folders:
 - [Pauses, and the choice of collector](pauses.md)
 - [Starting a hundred JVMs on one machine](node-start.md): *partly replaced by [cost-of-a-page](cost-of-a-page.md)*
 - [The fixed cost of a node](fixed-cost.md)
+- [Trained profiles for every node](trained-start.md)
 - [What a node costs among 3,000, and what it could](cost-at-3000-seats.md)
 - [What a node costs among 3,000, at a long gap and a low rate](cost-among-3000.md)
-- [What a page costs, besides its signature, verdicts and votes](cost-of-a-page.md)
+- [What a page costs, besides its signature, verdicts and votes](cost-of-a-page.md): *partly replaced by [trained-start](trained-start.md)*
 
 **Sensors**
 

@@ -1,6 +1,6 @@
 # What a page costs, besides its signature, verdicts and votes
 
-*Status: stands. Subject: speed.*
+*Status: partly replaced by [trained-start](trained-start.md). Subject: speed.*
 
 ## The problem
 

@@ -14,6 +14,7 @@ import picocli.CommandLine.Option;
 import repmesh.lab.adversary.SelfishRelay;
 import repmesh.lab.adversary.Trick;
 import repmesh.lab.adversary.process.HostileTap;
+import repmesh.node.CompilerPriority;
 import repmesh.node.HeapTrim;
 import repmesh.node.Node;
 import repmesh.node.StartCheck;
@@ -77,6 +78,7 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   private void run() throws IOException {
+    CompilerPriority.lower();
     long editedMillis = config.toFile().lastModified();
     HangupSignal.handleWith(() -> logHangup(editedMillis));
     Config loaded = Config.load(config);

@@ -37,7 +37,8 @@ class PackageIT {
   @BeforeAll
   static void unpack(@TempDir Path built) throws IOException {
     assumeTrue(Files.isExecutable(Path.of("/usr/bin/dpkg-deb")), "a package needs dpkg-deb");
-    String deb = tool("../scripts/package", "--no-build", built).succeeds().out().strip();
+    var packaging = new ProcessBuilder("../scripts/package", "--no-build", built.toString());
+    String deb = Run.finish(packaging.start(), 15).succeeds().out().strip();
     tool("dpkg-deb", "--extract", deb, root).succeeds();
   }
 
@@ -83,6 +84,10 @@ class PackageIT {
         .as("the unit forbids running code from anywhere but the system and the package")
         .filteredOn(mapping -> mapping.matches(".* r-xp .*\\.so.*"))
         .allMatch(mapping -> mapping.contains(root.toString()) || mapping.contains(" /usr/lib"));
+    assertThat(Path.of("/proc/" + node.pid() + "/maps"))
+        .as("the class cache serves wherever the package is unpacked")
+        .content()
+        .contains("/usr/lib/repmesh/node.aot");
     node.destroy();
     assertThat(node.onExit().join().exitValue()).isZero();
   }

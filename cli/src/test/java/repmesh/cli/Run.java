@@ -64,10 +64,16 @@ record Run(int status, String out, String err) {
   }
 
   static Run finish(Process process) {
+    return finish(process, 4);
+  }
+
+  static Run finish(Process process, int minutes) {
     CompletableFuture<String> out = read(process.getInputStream());
     CompletableFuture<String> err = read(process.getErrorStream());
     try {
-      CompletableFuture.allOf(out, err, process.onExit()).orTimeout(4, TimeUnit.MINUTES).join();
+      CompletableFuture.allOf(out, err, process.onExit())
+          .orTimeout(minutes, TimeUnit.MINUTES)
+          .join();
       return new Run(process.exitValue(), out.join(), err.join());
     } finally {
       process.destroy();

@@ -201,6 +201,11 @@ public final class Cluster implements AutoCloseable {
     return startGuests(sponsor, _ -> names);
   }
 
+  /** Sets up a guest, and does not start it. */
+  public Member inviteGuest(String sponsor, String name) {
+    return update(manifest -> newcomers.invite(manifest, sponsor, name));
+  }
+
   /** Sets up a node that can be started once a roster gives it a seat at {@link #peerAddress}. */
   public Member prepare(Seat seat) {
     return update(manifest -> newcomers.prepare(manifest, seat));
