@@ -115,7 +115,7 @@ public final class ByteReader {
     return word & (-1L << (Long.SIZE - Byte.SIZE * length));
   }
 
-  private static long wordAt(byte[] bytes, int at) {
+  static long wordAt(byte[] bytes, int at) {
     return (long) LONGS.get(bytes, at);
   }
 

@@ -101,7 +101,7 @@ public final class ByteWriter {
   /** Of all that was written. */
   public Hash hash(MessageDigest digest) {
     digest.update(buffer, 0, size);
-    return Hash.read(new ByteReader(digest.digest()));
+    return Hash.ofDigest(digest.digest());
   }
 
   public static byte[] encode(Consumer<ByteWriter> write) {
@@ -112,7 +112,11 @@ public final class ByteWriter {
 
   private void room(int more) {
     if (size + more > buffer.length) {
-      buffer = Arrays.copyOf(buffer, Math.max(size + more, buffer.length * 2));
+      grow(size + more);
     }
+  }
+
+  private void grow(int leastBytes) {
+    buffer = Arrays.copyOf(buffer, Math.max(leastBytes, buffer.length * 2));
   }
 }

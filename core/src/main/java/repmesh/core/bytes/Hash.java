@@ -1,9 +1,7 @@
 package repmesh.core.bytes;
 
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.security.Provider;
-import java.security.Security;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -11,20 +9,46 @@ import org.jspecify.annotations.Nullable;
 public record Hash(long a, long b, long c, long d) {
   public static final Hash NONE = new Hash(0, 0, 0, 0);
 
-  /** To go through the providers takes longer than to hash a page. */
-  private static final Provider PROVIDER = Security.getProviders("MessageDigest.SHA-256")[0];
+  /**
+   * To ask a provider for a digest takes longer than to hash a page, so an unused one is copied.
+   */
+  private static final class Blank {
+    static final Blank SHA_256 = new Blank();
+
+    private final MessageDigest digest;
+
+    Blank() {
+      try {
+        digest = MessageDigest.getInstance("SHA-256", "SUN");
+      } catch (GeneralSecurityException e) {
+        throw new IllegalStateException("every JDK has SHA-256", e);
+      }
+    }
+
+    MessageDigest copy() {
+      try {
+        return (MessageDigest) digest.clone();
+      } catch (CloneNotSupportedException e) {
+        throw new IllegalStateException("the JDK's digests can be copied", e);
+      }
+    }
+  }
 
   public static Hash of(byte[] bytes) {
-    return read(new ByteReader(digest().digest(bytes)));
+    return ofDigest(digest().digest(bytes));
+  }
+
+  static Hash ofDigest(byte[] digest) {
+    return new Hash(
+        ByteReader.wordAt(digest, 0),
+        ByteReader.wordAt(digest, Long.BYTES),
+        ByteReader.wordAt(digest, 2 * Long.BYTES),
+        ByteReader.wordAt(digest, 3 * Long.BYTES));
   }
 
   /** For bytes that come a piece at a time. */
   public static MessageDigest digest() {
-    try {
-      return MessageDigest.getInstance("SHA-256", PROVIDER);
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every Java runtime has SHA-256", e);
-    }
+    return Blank.SHA_256.copy();
   }
 
   public static Hash read(ByteReader in) {

@@ -43,8 +43,11 @@ public record CompactItem(
   /** The item, checked, or null. That may be no forgery: it could be under another run key. */
   public @Nullable Item open(RunKey key, Directory directory, Hash mesh, Verifier verifier) {
     Reporter author = directory.find(reporter);
-    Verifier.Opened opened =
-        author == null ? null : verifier.open(author.key(), mesh, key, signature);
+    return author == null ? null : open(key, verifier.openerOf(author.key(), mesh, key), mesh);
+  }
+
+  @Nullable Item open(RunKey key, Verifier.Opener opener, Hash mesh) {
+    Verifier.Opened opened = opener.open(signature);
     if (opened == null) {
       return null;
     }

@@ -79,18 +79,20 @@ final class CompactItems {
       return null;
     }
     HeardLog log = logs.of(item.reporter());
-    Heartbeat newest = log.newest();
-    RunKey key = (newest == null ? log.runs().lastSigned() : newest.signed()).runKey();
+    RunKey key = log.runKey();
     return key == null
         ? null
-        : item.open(key, membership.directory(), signatures.mesh(), signatures.verifier());
+        : item.open(key, log.openerOf(key, membership.directory(), signatures), signatures.mesh());
   }
 
   /** The same, and notes whose key to ask for if that fails. */
   @Nullable Item openOrWant(CompactItem compact) {
-    Item item = clock.isKnown() ? open(compact) : null;
+    if (!clock.isKnown()) {
+      return null;
+    }
+    Item item = open(compact);
     int author = compact.reporter();
-    if (item == null && clock.isKnown() && logs.followsHeartbeats(author)) {
+    if (item == null && logs.followsHeartbeats(author)) {
       diagnostics.count("items_under_unknown_keys");
       if (compact.stampMillis() > logs.of(author).newestMillis()
           && clock.uptimeMillis() >= askFromMillis.get(author)) {

@@ -4,10 +4,15 @@ import static repmesh.core.host.Timing.NEVER;
 
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Peers;
+import repmesh.core.host.Signatures;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Page;
 import repmesh.core.log.Sections;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
+import repmesh.core.roster.RunKey;
+import repmesh.core.roster.Verifier;
 
 /** What this node has heard from one reporter. */
 final class HeardLog {
@@ -21,11 +26,21 @@ final class HeardLog {
 
   private static final int HEARTBEAT_BURST_BYTES = 4 * Sections.MAX_BYTES;
 
+  /** A run key that is ready for use. In another directory a guest may have another key. */
+  private record Parsed(RunKey key, Directory directory, Verifier.Opener opener) {}
+
   private final int reporter;
   private final PageRuns runs;
   private final TokenBucket heartbeatBytes = new TokenBucket();
 
   private @Nullable Heartbeat newest;
+
+  // Copied from it, since each step to a heartbeat would miss the cache.
+  private long newestMillis = NEVER;
+  private long newestNumber;
+  private @Nullable RunKey newestKey;
+
+  private @Nullable Parsed parsed;
 
   private long lostUpTo;
   private long givenUpTo;
@@ -52,7 +67,22 @@ final class HeardLog {
   }
 
   long newestMillis() {
-    return newest == null ? NEVER : newest.stampMillis();
+    return newestMillis;
+  }
+
+  /** That of its newest heartbeat, or before the first that of its last page. */
+  @Nullable RunKey runKey() {
+    return newest == null ? runs.lastSigned().runKey() : newestKey;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  Verifier.Opener openerOf(RunKey key, Directory directory, Signatures signatures) {
+    if (parsed == null || parsed.key != key || parsed.directory != directory) {
+      Key owner = directory.get(reporter).key();
+      parsed =
+          new Parsed(key, directory, signatures.verifier().openerOf(owner, signatures.mesh(), key));
+    }
+    return parsed.opener;
   }
 
   /** The highest page number that the reporter is known to have signed. */
@@ -121,6 +151,9 @@ final class HeardLog {
 
   void beat(Heartbeat heartbeat, long lostUpTo) {
     newest = heartbeat;
+    newestMillis = heartbeat.stampMillis();
+    newestNumber = heartbeat.head().number();
+    newestKey = heartbeat.signed().runKey();
     heartbeatBytes.spend(Peers.SIGNATURE_BYTES + heartbeat.sections().bytes().length);
     this.lostUpTo = lostUpTo;
     markEnd();
@@ -130,8 +163,8 @@ final class HeardLog {
    * As {@link PageRuns#completeUntilMillis}, but for the pages that the reporter says it has lost.
    */
   long heardUntilMillis(long sinceMillis) {
-    return newest != null && newest.head().number() <= lostUpTo
-        ? newest.stampMillis()
+    return newest != null && newestNumber <= lostUpTo
+        ? newestMillis
         : runs.completeUntilMillis(sinceMillis, lostUpTo);
   }
 
@@ -152,8 +185,7 @@ final class HeardLog {
   /** An author that cannot tell where its log ends names no head, and writes no more. */
   private void markEnd() {
     if (newest != null) {
-      long number = newest.head().number();
-      runs.endedAt(number == 0 ? highest : number, newest.stampMillis());
+      runs.endedAt(newestNumber == 0 ? highest : newestNumber, newestMillis);
     }
   }
 }

@@ -34,7 +34,7 @@ public record ForkProof(
 
   /** Whether it would hold, given that both signatures are genuine. */
   public boolean conflicts() {
-    if (first.isLegacy() && second.isLegacy()) {
+    if (second.isLegacy() && first.isLegacy()) {
       return first.legacy().header().conflictsWith(second.legacy().header());
     }
     if (!(namesRival() || spendsTwice())) {

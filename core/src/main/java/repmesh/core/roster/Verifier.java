@@ -14,6 +14,11 @@ public interface Verifier {
     boolean signs(byte[] message);
   }
 
+  /** Opens the signatures of one run key. */
+  interface Opener {
+    @Nullable Opened open(byte[] signature);
+  }
+
   /** Never throws, whatever the key and the signature hold. */
   boolean verify(Key key, byte[] message, byte[] signature);
 
@@ -22,4 +27,9 @@ public interface Verifier {
    * plainly none of that key. Never throws either.
    */
   @Nullable Opened open(Key owner, Hash mesh, RunKey key, byte[] signature);
+
+  /** The same for a key that signs much, which then need not be looked up each time. */
+  default Opener openerOf(Key owner, Hash mesh, RunKey key) {
+    return signature -> open(owner, mesh, key, signature);
+  }
 }

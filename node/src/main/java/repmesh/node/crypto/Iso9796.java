@@ -3,7 +3,6 @@ package repmesh.node.crypto;
 import java.math.BigInteger;
 import java.security.DigestException;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.function.UnaryOperator;
 import org.bouncycastle.crypto.AsymmetricBlockCipher;
@@ -14,6 +13,7 @@ import org.bouncycastle.crypto.InvalidCipherTextException;
 import org.bouncycastle.crypto.params.RSAKeyParameters;
 import org.bouncycastle.crypto.signers.ISO9796d2PSSSigner;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.Hash;
 import repmesh.core.roster.RunSigner;
 import repmesh.core.roster.Verifier;
 
@@ -112,15 +112,7 @@ public final class Iso9796 {
     private static final String NAME = "SHA-256";
     private static final int BYTES = 32;
 
-    private final MessageDigest digest;
-
-    Sha256() {
-      try {
-        digest = MessageDigest.getInstance(NAME);
-      } catch (NoSuchAlgorithmException e) {
-        throw new IllegalStateException("every JDK has " + NAME, e);
-      }
-    }
+    private final MessageDigest digest = Hash.digest();
 
     @Override
     public String getAlgorithmName() {

@@ -12,10 +12,8 @@ import java.security.interfaces.RSAPublicKey;
 import java.security.spec.RSAKeyGenParameterSpec;
 import java.security.spec.RSAPublicKeySpec;
 import java.util.Arrays;
-import java.util.function.Function;
 import javax.crypto.Cipher;
 import org.bouncycastle.util.BigIntegers;
-import org.jspecify.annotations.Nullable;
 import repmesh.core.roster.RunSigner;
 import repmesh.core.roster.Verifier;
 
@@ -63,7 +61,7 @@ final class Rsa {
   }
 
   /** Opens the signatures of that modulus, whatever it holds. */
-  Function<byte[], Verifier.@Nullable Opened> opening(byte[] modulus) {
+  Verifier.Opener opening(byte[] modulus) {
     var number = new BigInteger(1, modulus);
     if (number.bitLength() != Iso9796.BITS || !number.testBit(0)) {
       return _ -> null;
