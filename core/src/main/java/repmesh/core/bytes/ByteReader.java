@@ -119,6 +119,27 @@ public final class ByteReader {
     return (long) LONGS.get(bytes, at);
   }
 
+  boolean restEquals(byte[] other) {
+    return Arrays.equals(bytes, at, end, other, 0, other.length);
+  }
+
+  /** Unsalted. Its high bits are the best mixed. */
+  long hashOfRest() {
+    long hash = 0;
+    int next = at;
+    for (; next + Long.BYTES <= end; next += Long.BYTES) {
+      hash = mix(hash, wordAt(bytes, next));
+    }
+    for (; next < end; next++) {
+      hash = mix(hash, bytes[next]);
+    }
+    return hash;
+  }
+
+  private static long mix(long hash, long word) {
+    return (Long.rotateLeft(hash, 29) + word) * 0x9E37_79B9_7F4A_7C15L;
+  }
+
   public byte[] raw(int length) {
     require(length <= remaining(), "cut short");
     at += length;

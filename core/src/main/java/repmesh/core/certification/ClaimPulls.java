@@ -69,6 +69,16 @@ final class ClaimPulls {
     }
   }
 
+  /** Whether it endorses a claim that this node has not taken. */
+  boolean lacksAnyOf(SeatVotes.Signed signed) {
+    for (ClaimRef ref : signed.vote().endorsed()) {
+      if (!taken.containsKey(ref.id())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void onAsk(int peer, ClaimMessage.AskSignedClaim ask) {
     ClaimMessage.SignedClaim signed = taken.get(ask.id());
     if (signed != null && peers.mayServe(peer)) {

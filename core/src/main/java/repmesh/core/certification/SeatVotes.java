@@ -1,5 +1,6 @@
 package repmesh.core.certification;
 
+import repmesh.core.table.ByReporter;
 import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -23,7 +24,7 @@ final class SeatVotes {
       Heartbeat heartbeat, Vote vote, SharedVote shared, int reporter, long stampMillis) {}
 
   private static final class Seat {
-    Signed newest;
+    final int reporter;
 
     /**
      * An earlier vote that names something missing. A node that is always a step behind meets it.
@@ -32,14 +33,14 @@ final class SeatVotes {
 
     long aheadSinceMillis = NEVER;
 
-    Seat(Signed newest) {
-      this.newest = newest;
+    Seat(int reporter) {
+      this.reporter = reporter;
     }
   }
 
   private final CertifiedHistory history;
   private final Predicate<Heartbeat> holdsRosterOf;
-  private final Int2ObjectMap<Seat> seats = new Int2ObjectLinkedOpenHashMap<>();
+  private final ByReporter<Signed> newest = new ByReporter<>();
 
   /** Those whose newest vote is not met yet. Usually they are few. */
   private final Int2ObjectMap<Seat> pending = new Int2ObjectLinkedOpenHashMap<>();
@@ -53,11 +54,10 @@ final class SeatVotes {
   }
 
   void heard(Signed signed) {
-    Seat seat = seats.computeIfAbsent(signed.heartbeat.reporter(), _ -> new Seat(signed));
-    seat.newest = signed;
+    newest.put(signed.reporter, signed);
     progress.heard(signed.reporter, signed.stampMillis);
     if (!meet(signed)) {
-      pending.put(signed.heartbeat.reporter(), seat);
+      pending.computeIfAbsent(signed.reporter, Seat::new);
     }
   }
 
@@ -68,14 +68,15 @@ final class SeatVotes {
         seat.unmet = null;
         seat.aheadSinceMillis = NEVER;
       }
-      if (meet(seat.newest)) {
+      Signed last = newestOf(seat.reporter);
+      if (meet(last)) {
         seat.unmet = null;
         seat.aheadSinceMillis = NEVER;
       } else if (seat.unmet == null) {
-        seat.unmet = seat.newest;
+        seat.unmet = last;
         seat.aheadSinceMillis = nowMillis;
       } else if (nowMillis - seat.unmet.stampMillis > Timing.PROMISE_MILLIS) {
-        seat.unmet = seat.newest;
+        seat.unmet = last;
       }
     }
     pending.values().removeIf(seat -> seat.unmet == null);
@@ -85,23 +86,23 @@ final class SeatVotes {
   void forEachAhead(Consumer<Signed> visitor) {
     for (Seat seat : pending.values()) {
       if (seat.aheadSinceMillis != NEVER) {
-        visitor.accept(seat.newest);
+        visitor.accept(newestOf(seat.reporter));
       }
     }
   }
 
   /** Only of a seat that has voted. */
   Signed newestOf(int reporter) {
-    return Objects.requireNonNull(seats.get(reporter)).newest;
+    return Objects.requireNonNull(newest.get(reporter));
   }
 
   void forEachNewest(Consumer<Signed> visitor) {
-    seats.values().forEach(seat -> visitor.accept(seat.newest));
+    newest.values().forEach(visitor);
   }
 
   /** Since when this node has lacked something that the seat names, or NEVER. */
   long aheadSinceMillis(int reporter) {
-    Seat seat = seats.get(reporter);
+    Seat seat = pending.get(reporter);
     return seat == null ? NEVER : seat.aheadSinceMillis;
   }
 
@@ -109,7 +110,7 @@ final class SeatVotes {
   long leadMillis(int reporter) {
     Seat seat = pending.get(reporter);
     long namedMillis = NEVER;
-    for (ClaimRef ref : seat == null ? List.<ClaimRef>of() : seat.newest.vote.named()) {
+    for (ClaimRef ref : seat == null ? List.<ClaimRef>of() : newestOf(reporter).vote.named()) {
       namedMillis = Math.max(namedMillis, ref.id().turnMillis());
     }
     return namedMillis - history.newestTurnMillis();
@@ -117,28 +118,27 @@ final class SeatVotes {
 
   /** What the seat named when it was ahead, of the claims that it has named again since. */
   List<ClaimRef> stillNamedBy(int reporter) {
-    Seat seat = seats.get(reporter);
+    Seat seat = pending.get(reporter);
     if (seat == null
         || seat.unmet == null
-        || seat.unmet.heartbeat.stampMillis() == seat.newest.heartbeat.stampMillis()) {
+        || seat.unmet.stampMillis == newestOf(reporter).stampMillis) {
       return List.of();
     }
     return seat.unmet.vote.named().stream()
-        .filter(ref -> Vote.maskIn(seat.newest.vote.named(), ref.id()) != null)
+        .filter(ref -> Vote.maskIn(newestOf(reporter).vote.named(), ref.id()) != null)
         .toList();
   }
 
   /** The history has been emptied, so nothing is met any longer. */
   void startOver() {
-    seats.replaceAll((_, seat) -> new Seat(seat.newest));
-    pending.putAll(seats);
+    newest.reporters().forEach(seat -> pending.put(seat, new Seat(seat)));
     progress.startOver();
   }
 
   /** Whether the seat has voted since then, and this node holds all that it has not forgotten. */
   boolean holdsAllOf(int reporter, long sinceMillis) {
-    Seat seat = seats.get(reporter);
-    return seat != null && seat.newest.stampMillis >= sinceMillis && holdsAllOf(seat.newest);
+    Signed last = newest.get(reporter);
+    return last != null && last.stampMillis >= sinceMillis && holdsAllOf(last);
   }
 
   private boolean holdsAllOf(Signed signed) {

@@ -1,5 +1,7 @@
 package repmesh.core.certification;
 
+import repmesh.core.host.Timing;
+import repmesh.core.bytes.DecodeCache;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -9,12 +11,11 @@ import repmesh.core.log.Sections;
 
 /**
  * Reads the votes in heartbeats. Most seats name and endorse the same claims, so those share their
- * lists. There is one place for each hash code, so votes that are made to collide only go unshared.
+ * lists.
  */
 final class VoteReader {
-  private record Known(byte[] refs, SharedVote vote) {}
-
-  private final @Nullable Known[] places = new Known[256];
+  private final DecodeCache<SharedVote> lists =
+      new DecodeCache<>(256, in -> new SharedVote(Vote.readAfter(Timing.NEVER, in)));
 
   /** Null if it has none, or a malformed one. */
   SeatVotes.@Nullable Signed of(Heartbeat heartbeat) {
@@ -23,18 +24,11 @@ final class VoteReader {
 
   private SeatVotes.Signed read(Heartbeat heartbeat, ByteReader in) {
     long watermarkMillis = in.number();
-    byte[] refs = in.raw(in.remaining());
-    int place = Math.floorMod(HashCommon.mix(Arrays.hashCode(refs)), places.length);
-    Known known = places[place];
-    if (known == null || !Arrays.equals(known.refs, refs)) {
-      known =
-          new Known(refs, new SharedVote(Vote.readAfter(watermarkMillis, new ByteReader(refs))));
-      places[place] = known;
-    }
+    SharedVote shared = lists.read(in);
     return new SeatVotes.Signed(
         heartbeat,
-        known.vote.with(watermarkMillis),
-        known.vote,
+        shared.with(watermarkMillis),
+        shared,
         heartbeat.reporter(),
         heartbeat.stampMillis());
   }

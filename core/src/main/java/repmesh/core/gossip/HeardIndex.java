@@ -51,18 +51,30 @@ final class HeardIndex {
 
   void set(int reporter, Stamp stamp, long millis) {
     if (!Reporter.isGuest(reporter)) {
-      stamps = LongArrays.grow(stamps, (reporter + 1) * STAMPS);
+      // Even to store the same array again costs the collector's barrier.
+      if (stamps.length < (reporter + 1) * STAMPS) {
+        stamps = LongArrays.grow(stamps, (reporter + 1) * STAMPS);
+      }
       stamps[reporter * STAMPS + stamp.ordinal()] = millis;
     }
+  }
+
+  long loadAhead(int reporter) {
+    return millis(reporter, Stamp.NEWEST) + millis(reporter, Stamp.LAST_NUMBER);
   }
 
   void add(Page page) {
     if (!Reporter.isGuest(page.reporter())) {
       int at = placeOf(page.reporter(), page.number());
-      pages = LongArrays.grow(pages, at + WORDS_PER_PAGE);
+      if (pages.length < at + WORDS_PER_PAGE) {
+        pages = LongArrays.grow(pages, at + WORDS_PER_PAGE);
+      }
       Hash hash = page.head().hash();
-      long[] words = {page.number(), hash.a(), hash.b(), hash.c(), hash.d()};
-      System.arraycopy(words, 0, pages, at, WORDS_PER_PAGE);
+      pages[at] = page.number();
+      pages[at + 1] = hash.a();
+      pages[at + 2] = hash.b();
+      pages[at + 3] = hash.c();
+      pages[at + 4] = hash.d();
     }
   }
 

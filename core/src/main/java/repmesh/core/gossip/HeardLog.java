@@ -62,6 +62,13 @@ final class HeardLog {
     return runs;
   }
 
+  long loadAhead() {
+    return skippedMillis
+        + heartbeatBytes.usedAtMillis()
+        + runs.loadAhead()
+        + (parsed == null ? 0 : parsed.key.loadAhead() + parsed.opener.loadAhead());
+  }
+
   @Nullable Heartbeat newest() {
     return newest;
   }

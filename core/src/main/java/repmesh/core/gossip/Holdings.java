@@ -1,5 +1,6 @@
 package repmesh.core.gossip;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -23,6 +24,11 @@ record Holdings(
   /** Whether a page that seems to be missing may be on the disk. */
   boolean mayHidePages() {
     return isUnreadable.getAsBoolean();
+  }
+
+  void loadAhead(IntList authors) {
+    logs.loadAhead(authors);
+    cache.loadAhead(authors);
   }
 
   /** Takes a page that has just been heard, and tells whether the spool had room for it. */

@@ -1,5 +1,7 @@
 package repmesh.core.gossip;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import repmesh.core.table.ByReporter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -32,7 +34,7 @@ final class PageCache {
   /** What lies from that position on came at that uptime or later. */
   private record Moment(long uptimeMillis, long position) {}
 
-  private final Int2ObjectMap<PagesByNumber> logs = new Int2ObjectOpenHashMap<>();
+  private final ByReporter<PagesByNumber> logs = new ByReporter<>();
   private final Deque<Moment> moments = new ArrayDeque<>();
   private final ByteQueue encoded = new ByteQueue();
   private final ByteWriter scratch = new ByteWriter();
@@ -47,6 +49,10 @@ final class PageCache {
 
   boolean hasRoomFor(int reporter) {
     return bytes() < FULL_BYTES || keptOf(reporter).bytes() < BUSY_BYTES / logs.size();
+  }
+
+  void loadAhead(IntList authors) {
+    logs.loadAhead(authors, PagesByNumber::loadAhead);
   }
 
   void add(Page page, long uptimeMillis) {

@@ -35,23 +35,25 @@ final class PageRuns {
     }
   }
 
-  /**
-   * @param untilMillis the latest time at which the author said that its log ends within the run
-   */
-  private record Run(
-      End first, End last, long untilMillis, long firstNumber, long lastNumber, long afterMillis) {
-    /**
-     * Copies what is asked most, since each step to a header would miss the cache. All below a page
-     * of the old format has expired.
-     */
+  /** It copies what is asked most, since each step to a header would miss the cache. */
+  private static final class Run {
+    final End first;
+    final long firstNumber;
+    final long afterMillis;
+    End last;
+    long lastNumber;
+
+    /** The latest time at which the author said that its log ends within the run. */
+    long untilMillis;
+
     Run(End first, End last, long untilMillis) {
-      this(
-          first,
-          last,
-          untilMillis,
-          first.header.number(),
-          last.header.number(),
-          first.header.isLegacy() ? NEVER - 1 : first.header.previousStampMillis());
+      this.first = first;
+      this.last = last;
+      this.untilMillis = untilMillis;
+      firstNumber = first.number();
+      lastNumber = last.number();
+      // All below a page of the old format has expired.
+      afterMillis = first.header.isLegacy() ? NEVER - 1 : first.header.previousStampMillis();
     }
 
     boolean reachesBackTo(long sinceMillis) {
@@ -77,6 +79,12 @@ final class PageRuns {
     var origin = new End(PageHeader.origin(reporter), unsigned);
     top = new Run(origin, origin, NEVER);
     runs.put(0L, top);
+  }
+
+  /** What the next page is held against. */
+  long loadAhead() {
+    End end = top.last;
+    return top.untilMillis + end.header.usage().quotaUntilMillis() + end.signed.head().hash().d();
   }
 
   int count() {
@@ -146,13 +154,19 @@ final class PageRuns {
 
   void add(Page page) {
     var end = new End(page.header(), page.signed());
-    Run below = atOrBelow(page.number());
-    Run run =
-        below.lastNumber == page.number() - 1
-            ? new Run(below.first, end, Math.max(below.untilMillis, page.stampMillis()))
-            : new Run(end, end, page.stampMillis());
     Run above = page.number() > top.lastNumber ? null : runs.remove(page.number() + 1);
-    put(above == null ? run : new Run(run.first, above.last, above.untilMillis));
+    Run run = atOrBelow(page.number());
+    if (run.lastNumber == page.number() - 1) {
+      run.last = end;
+      run.lastNumber = page.number();
+      run.untilMillis = Math.max(run.untilMillis, page.stampMillis());
+    } else {
+      run = new Run(end, end, page.stampMillis());
+      put(run);
+    }
+    if (above != null) {
+      put(new Run(run.first, above.last, above.untilMillis));
+    }
   }
 
   /** All pages between those two count as heard, if both are. */
@@ -169,7 +183,7 @@ final class PageRuns {
   void endedAt(long number, long stampMillis) {
     Run run = atOrBelow(number);
     if (run.lastNumber >= number && stampMillis > run.untilMillis) {
-      put(new Run(run.first, run.last, stampMillis));
+      run.untilMillis = stampMillis;
     }
   }
 

@@ -37,6 +37,10 @@ final class PagesByNumber {
     return isFree;
   }
 
+  long loadAhead() {
+    return leastPosition + (size == 0 ? 0 : rows[size * LONGS - 1]);
+  }
+
   void dropBefore(long firstKept) {
     if (leastPosition >= firstKept) {
       return;

@@ -91,8 +91,7 @@ final class Routes {
   }
 
   boolean isSeatOfOwnCell(int peer) {
-    Reporter known = directory.get().find(peer);
-    return known != null && known.isSeated() && directory.get().cells().cellOf(known) == ownCell();
+    return directory.get().cellOfSeat(peer) == ownCell();
   }
 
   /** Whether no other seat will give this node's own items to its cell. */

@@ -11,6 +11,10 @@ final class TokenBucket {
     return used < capacity;
   }
 
+  long usedAtMillis() {
+    return usedAtMillis;
+  }
+
   void spend(long tokens) {
     used += (double) tokens;
   }

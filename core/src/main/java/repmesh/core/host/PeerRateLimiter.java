@@ -133,6 +133,9 @@ final class PeerRateLimiter {
 
   /** The most that any one peer may get back, if all together get no more than the budget. */
   private long fairShare(long budgetBytes) {
+    if (buckets.values().stream().mapToLong(bucket -> bucket.usedBytes).sum() <= budgetBytes) {
+      return budgetBytes;
+    }
     long[] used =
         buckets.values().stream().mapToLong(bucket -> bucket.usedBytes).sorted().toArray();
     long left = budgetBytes;

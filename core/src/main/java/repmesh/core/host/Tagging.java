@@ -11,6 +11,11 @@ public interface Tagging {
   /** Only two nodes can make these tags, so each knows that the other has. */
   interface Tagger {
     long tag(byte[] message);
+
+    /** Reads what it will need, to have that in the cache. The result means nothing. */
+    default long loadAhead() {
+      return 0;
+    }
   }
 
   Key publicKey(byte[] privateKey);

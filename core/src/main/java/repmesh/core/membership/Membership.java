@@ -400,6 +400,10 @@ public final class Membership {
     words.heard(heartbeat);
   }
 
+  public void loadAhead(IntList reporters) {
+    words.loadAhead(reporters);
+  }
+
   public byte[] section() {
     return ByteWriter.encode(change.section(listedForkers)::write);
   }

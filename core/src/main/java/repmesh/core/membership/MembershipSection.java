@@ -41,7 +41,7 @@ record MembershipSection(
         heartbeat.sections().get(Sections.Tag.MEMBERSHIP, MembershipSection::read), SILENT);
   }
 
-  private static MembershipSection read(ByteReader in) {
+  static MembershipSection read(ByteReader in) {
     return new MembershipSection(
         Term.read(in),
         Term.read(in),

@@ -1,5 +1,8 @@
 package repmesh.core.membership;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import repmesh.core.table.ByReporter;
+import repmesh.core.bytes.DecodeCache;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
@@ -20,7 +23,7 @@ import repmesh.core.roster.Roster;
 /** What each key's newest heartbeat says of rosters. */
 final class SeatWords {
   private static final class Said {
-    final long stampMillis;
+    long stampMillis;
     final MembershipSection section;
 
     /** The word of it whose signature has been checked. */
@@ -33,10 +36,11 @@ final class SeatWords {
   }
 
   private final Signatures signatures;
-  private final Int2ObjectMap<Said> byKey = new Int2ObjectOpenHashMap<>();
+  private final ByReporter<Said> byKey = new ByReporter<>();
+  private final DecodeCache<MembershipSection> sections =
+      new DecodeCache<>(4, MembershipSection::read);
 
   private @Nullable Heartbeat lastRead;
-  private byte @Nullable [] lastBytes;
   private MembershipSection lastSection = MembershipSection.SILENT;
 
   SeatWords(Signatures signatures) {
@@ -51,20 +55,30 @@ final class SeatWords {
   MembershipSection sectionOf(Heartbeat heartbeat) {
     if (heartbeat != lastRead) {
       lastRead = heartbeat;
-      byte[] bytes =
-          heartbeat.sections().get(Sections.Tag.MEMBERSHIP, in -> in.raw(in.remaining()));
-      lastSection = Arrays.equals(bytes, lastBytes) ? lastSection : MembershipSection.of(heartbeat);
-      lastBytes = bytes;
+      lastSection =
+          Objects.requireNonNullElse(
+              heartbeat.sections().get(Sections.Tag.MEMBERSHIP, sections::read),
+              MembershipSection.SILENT);
     }
     return lastSection;
   }
 
+  void loadAhead(IntList keys) {
+    byKey.loadAhead(keys, said -> said.stampMillis);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
   void heard(Heartbeat heartbeat) {
     int key = heartbeat.reporter();
     Said before = byKey.get(key);
-    if (!Reporter.isGuest(key)
-        && (before == null || heartbeat.stampMillis() > before.stampMillis)) {
-      byKey.put(key, new Said(heartbeat.stampMillis(), sectionOf(heartbeat)));
+    if (Reporter.isGuest(key) || (before != null && heartbeat.stampMillis() <= before.stampMillis)) {
+      return;
+    }
+    MembershipSection section = sectionOf(heartbeat);
+    if (before != null && before.section == section) {
+      before.stampMillis = heartbeat.stampMillis();
+    } else {
+      byKey.put(key, new Said(heartbeat.stampMillis(), section));
     }
   }
 
@@ -77,17 +91,16 @@ final class SeatWords {
   /** The words that could go into one proof now. Their signatures are not checked yet. */
   List<Readiness> recent(long nowMillis, Function<MembershipSection, @Nullable Readiness> wordIn) {
     long latestMillis = nowMillis + Timing.SPREAD_MILLIS;
-    return byKey.int2ObjectEntrySet().stream()
-        .<Readiness>mapMulti((entry, words) -> {
-          Readiness word = wordIn.apply(entry.getValue().section);
+    return byKey.reporters().boxed()
+        .<Readiness>mapMulti((key, words) -> {
+          Readiness word = wordIn.apply(Objects.requireNonNull(byKey.get(key)).section);
           if (word != null
-              && word.seat() == entry.getIntKey()
+              && word.seat() == key
               && word.stampMillis() <= latestMillis
               && word.stampMillis() >= latestMillis - Readiness.WINDOW_MILLIS) {
             words.accept(word);
           }
         })
-        .sorted(Comparator.comparingInt(Readiness::seat))
         .toList();
   }
 

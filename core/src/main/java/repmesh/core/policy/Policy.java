@@ -1,5 +1,6 @@
 package repmesh.core.policy;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import static repmesh.core.host.Timing.NEVER;
 
 import java.util.ArrayDeque;
@@ -223,6 +224,10 @@ public final class Policy {
     if (membership.isOfThisTerm(heartbeat)) {
       replica.seats().heard(heartbeat);
     }
+  }
+
+  public void loadAhead(IntList reporters) {
+    replica.seats().loadAhead(reporters);
   }
 
   /** Names all that this node holds. */

@@ -1,5 +1,9 @@
 package repmesh.core.policy;
 
+import repmesh.core.bytes.ByteReader;
+import it.unimi.dsi.fastutil.ints.IntList;
+import repmesh.core.table.ByReporter;
+import repmesh.core.bytes.DecodeCache;
 import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -29,7 +33,15 @@ final class SeatPolicies {
   private static final int REMEMBERED = 256;
 
   /** A heartbeat's section. It is left out while the policy has always been empty. */
-  private record Section(Hash digest, boolean isSynced, boolean isLost, RecentGains.Listed gains) {}
+  private record Section(Hash digest, boolean isSynced, boolean isLost, RecentGains.Listed gains) {
+    static Section read(ByteReader in) {
+      return new Section(
+          Hash.read(in),
+          in.flag(),
+          in.remaining() > 0 && in.flag(),
+          in.remaining() > 0 ? RecentGains.Listed.read(in) : RecentGains.Listed.NONE);
+    }
+  }
 
   private static final class Seat {
     @Nullable Section named;
@@ -43,7 +55,9 @@ final class SeatPolicies {
 
   private final Hash empty;
   private final RecentGains gains;
-  private final Int2ObjectMap<Seat> seats = new Int2ObjectOpenHashMap<>();
+  private final ByReporter<Seat> seats = new ByReporter<>();
+  private final DecodeCache<Section> sections = new DecodeCache<>(8, Section::read);
+  private final Section leftOut;
 
   /** The last digests that this node has had, and the number of each. */
   private final Map<Hash, Long> versions = new TreeMap<>(PolicySet.BY_BITS);
@@ -54,6 +68,7 @@ final class SeatPolicies {
   SeatPolicies(Hash empty, RecentGains gains) {
     this.gains = gains;
     this.empty = empty;
+    leftOut = new Section(empty, true, false, RecentGains.Listed.NONE);
     digest = empty;
     versions.put(empty, version);
   }
@@ -121,24 +136,15 @@ final class SeatPolicies {
     return roster.seats().stream().filter(row -> meet(seat(row.number())) < millis).toList();
   }
 
+  void loadAhead(IntList reporters) {
+    seats.loadAhead(reporters, seat -> seat.stampMillis + seat.heldMillis);
+  }
+
   /** A heartbeat of the term in force. */
   void heard(Heartbeat heartbeat) {
     Seat seat = seat(heartbeat.reporter());
     Section named =
-        Objects.requireNonNullElse(
-            heartbeat
-                .sections()
-                .get(
-                    Sections.Tag.POLICY,
-                    in ->
-                        new Section(
-                            Hash.read(in),
-                            in.flag(),
-                            in.remaining() > 0 && in.flag(),
-                            in.remaining() > 0
-                                ? RecentGains.Listed.read(in)
-                                : RecentGains.Listed.NONE)),
-            new Section(empty, true, false, RecentGains.Listed.NONE));
+        Objects.requireNonNullElse(heartbeat.sections().get(Sections.Tag.POLICY, sections::read), leftOut);
     if (heartbeat.stampMillis() >= seat.stampMillis) {
       meet(seat);
       seat.stampMillis = heartbeat.stampMillis();

@@ -1,5 +1,7 @@
 package repmesh.core.replication;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import repmesh.core.table.ByReporter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -35,6 +37,7 @@ public final class KeptPages {
   /** Past this, the shortest gap of a log is filled too. */
   private static final int MAX_STRETCHES = 4;
 
+  private static final int USUAL_ROW_BYTES = 48;
   private static final int TIMES_ITS_SIZE = 5;
   private static final int LEAST_BYTES_TO_REWRITE = 64 << 10;
 
@@ -45,7 +48,7 @@ public final class KeptPages {
   public record Stretch(int log, long first, long last) {}
 
   private final SideRecord file;
-  private final Int2ObjectMap<List<Stretch>> byLog = new Int2ObjectOpenHashMap<>();
+  private final ByReporter<List<Stretch>> byLog = new ByReporter<>();
 
   /** What may still be appended. A run begins by writing the file anew. */
   private long roomBytes;
@@ -76,7 +79,7 @@ public final class KeptPages {
 
   /** By log and number. */
   List<Stretch> stretches() {
-    return logs().mapToObj(byLog::get).flatMap(List::stream).toList();
+    return byLog.values().stream().flatMap(List::stream).toList();
   }
 
   /** Exactly the highest page with a receipt, or 0. */
@@ -88,6 +91,10 @@ public final class KeptPages {
   /** Has the log's mark saved with the list, until it is final. */
   void addMarkOf(int log) {
     byLog.computeIfAbsent(log, _ -> new ArrayList<>());
+  }
+
+  void loadAhead(IntList logs) {
+    byLog.loadAhead(logs, it -> it.isEmpty() ? 0 : it.getLast().last);
   }
 
   void add(int log, long page) {
@@ -134,11 +141,11 @@ public final class KeptPages {
       Collection<Integer> changed,
       IntFunction<SavedMark> markOf,
       IntFunction<@Nullable List<Hash>> stepsOf) {
-    var out = new ByteWriter();
+    var out = new ByteWriter(USUAL_ROW_BYTES * changed.size());
     if (roomBytes <= 0) {
-      for (int log : logs().toArray()) {
+      for (int log : byLog.reporters().toArray()) {
         SavedMark mark = markOf.apply(log);
-        if (byLog.get(log).isEmpty() && mark.equals(SavedMark.NONE)) {
+        if (lastPage(log) == 0 && mark.equals(SavedMark.NONE)) {
           byLog.remove(log);
         } else {
           writeRow(out, log, log, mark::write);
@@ -168,9 +175,5 @@ public final class KeptPages {
           to.number(stretch.first);
           to.number(stretch.last);
         });
-  }
-
-  private IntStream logs() {
-    return byLog.keySet().intStream().sorted();
   }
 }

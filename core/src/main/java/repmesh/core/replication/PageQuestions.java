@@ -1,5 +1,8 @@
 package repmesh.core.replication;
 
+import repmesh.core.roster.Holders;
+import java.util.BitSet;
+import repmesh.core.table.LongByReporter;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
@@ -40,7 +43,13 @@ final class PageQuestions {
   private final Finality finality;
   private final Holder holder;
   private final MarkReceipts marks;
-  private final Int2LongMap relayedThrough = new Int2LongOpenHashMap();
+  private final LongByReporter relayedThrough = new LongByReporter();
+
+  /** The logs of which it is known whether this node is one of those holders, and where it is. */
+  private final BitSet placed = new BitSet();
+
+  private final BitSet held = new BitSet();
+  private @Nullable Holders holders;
 
   /** By log, those whose pages have yet to come. */
   private final Map<Integer, List<Question>> open = new TreeMap<>();
@@ -75,7 +84,7 @@ final class PageQuestions {
       return;
     }
     relayedThrough.put(log, page.number());
-    if (directory.holders().includes(peers.self(), log)) {
+    if (isHolderOf(log)) {
       holder.keep(page);
     } else {
       marks.await(log, page.head());
@@ -102,6 +111,19 @@ final class PageQuestions {
           return isDue;
         }));
     open.values().removeIf(List::isEmpty);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isHolderOf(int log) {
+    if (holders != membership.directory().holders()) {
+      holders = membership.directory().holders();
+      placed.clear();
+    }
+    if (!placed.get(log)) {
+      placed.set(log);
+      held.set(log, membership.directory().holders().includes(peers.self(), log));
+    }
+    return held.get(log);
   }
 
   private void onAsk(int log, AskReceipt ask) {

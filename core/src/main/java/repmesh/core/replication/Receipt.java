@@ -7,16 +7,17 @@ import repmesh.core.log.Head;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.MessageType;
 
-/** What a seat has synced of a page. Only its author counts these, so the link is proof enough. */
+/**
+ * What a seat has synced of a page. Only its author counts these, so the link is proof enough.
+ *
+ * @param term it counts in no other
+ */
 public record Receipt(Head page, Synced synced, long term) implements Message {
+  static final List<Synced> SORTS = List.of(Synced.values());
+
   /** One that is yet to be given, or pledges nothing. */
   Receipt(Head page, Synced synced) {
     this(page, synced, 0);
-  }
-
-  /** It counts in no other. */
-  Receipt under(long inForce) {
-    return new Receipt(page, synced, inForce);
   }
 
   /** The ordinal is sent. */
@@ -41,7 +42,7 @@ public record Receipt(Head page, Synced synced, long term) implements Message {
   }
 
   public static Receipt read(ByteReader in) {
-    return new Receipt(Head.read(in), in.oneOf(List.of(Synced.values())), in.number());
+    return new Receipt(Head.read(in), in.oneOf(SORTS), in.number());
   }
 
   @Override

@@ -293,6 +293,10 @@ public final class Replication {
     questions.relayed(page);
   }
 
+  public void loadAhead(IntList logs) {
+    kept.loadAhead(logs);
+  }
+
   /** Why this node cannot write now, and for whom it waits, in words for an operator. Or null. */
   public @Nullable String obstacle() {
     return Stream.<Supplier<@Nullable String>>of(

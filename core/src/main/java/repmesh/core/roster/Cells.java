@@ -81,6 +81,10 @@ public final class Cells {
     return cellOfRow[reporter.sponsor()];
   }
 
+  int cellOfRow(int row) {
+    return cellOfRow[row];
+  }
+
   /** The member of a cell that witnesses a log when all is well. */
   public int witness(int cell, int log) {
     if (log >= seatOfRow.length) {

@@ -45,6 +45,10 @@ public final class Directory {
   /** Every page looks its author up several times. */
   private final Reporter[] rows;
 
+  /** Of the rows, since each step to one would miss the cache. Never changed. */
+  private final BitSet admitted = new BitSet();
+
+  private final BitSet seated = new BitSet();
   private final Int2ObjectMap<Reporter> guests = new Int2ObjectOpenHashMap<>();
   private final List<Reporter> reporters;
   private final Map<Key, Reporter> guestsByKey = new TreeMap<>();
@@ -63,6 +67,10 @@ public final class Directory {
     this.seats = seats;
     this.invitations = invitations;
     this.rows = roster.rows().toArray(Reporter[]::new);
+    for (int row = 0; row < rows.length; row++) {
+      admitted.set(row, admits(rows[row]));
+      seated.set(row, rows[row].isSeated());
+    }
     for (Invitation invitation : invitations.values()) {
       Reporter first = find(invitation.key());
       Reporter guest = guest(invitation, first != null);
@@ -99,6 +107,16 @@ public final class Directory {
   /** Whether it may have links, and its heartbeats and pages spread. */
   public boolean admits(@Nullable Reporter reporter) {
     return reporter != null && (!reporter.retired() || leaving.get(reporter.number()));
+  }
+
+  /** The same, by its number. */
+  public boolean admits(int number) {
+    return number >= 0 && number < rows.length ? admitted.get(number) : admits(find(number));
+  }
+
+  /** The cell of a seat that counts, and otherwise -1. */
+  public int cellOfSeat(int number) {
+    return number >= 0 && seated.get(number) ? seats.cells.cellOfRow(number) : -1;
   }
 
   /**

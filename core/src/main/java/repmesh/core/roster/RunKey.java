@@ -58,6 +58,11 @@ public final class RunKey {
     return (in.peek(MODULUS_AT - 1) & MARK) == 0 ? null : new RunKey(in.raw(BYTES));
   }
 
+  /** Reads a byte of each of its lines of the cache. */
+  public long loadAhead() {
+    return bytes[0] + bytes[64] + bytes[128] + bytes[192] + bytes[256] + bytes[320] + bytes[BYTES - 1];
+  }
+
   public void write(ByteWriter out) {
     out.raw(bytes);
   }

@@ -17,6 +17,11 @@ public interface Verifier {
   /** Opens the signatures of one run key. */
   interface Opener {
     @Nullable Opened open(byte[] signature);
+
+    /** Reads what it will need, to have that in the cache. The result means nothing. */
+    default long loadAhead() {
+      return 0;
+    }
   }
 
   /** Never throws, whatever the key and the signature hold. */

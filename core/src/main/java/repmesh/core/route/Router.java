@@ -1,5 +1,7 @@
 package repmesh.core.route;
 
+import repmesh.core.table.LongByReporter;
+import repmesh.core.table.ByReporter;
 import static repmesh.core.route.CellRelays.NONE;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -90,12 +92,12 @@ public final class Router {
   private final TaggedLinks tagged;
   private final Forwarder forwarder;
   private final CellRelays relays;
-  private final Int2ObjectMap<Way> ways = new Int2ObjectOpenHashMap<>();
+  private final ByReporter<Way> ways = new ByReporter<>();
 
   /** The way that this node's last question took to each seat. */
-  private final Int2ObjectMap<Way> shown = new Int2ObjectOpenHashMap<>();
+  private final ByReporter<Way> shown = new ByReporter<>();
 
-  private final Int2LongMap answeredMillis = new Int2LongOpenHashMap();
+  private final LongByReporter answeredMillis = new LongByReporter();
 
   /** The seat that brought the last answer by a detour. */
   private int lastNeighbour;
@@ -253,6 +255,11 @@ public final class Router {
     }
   }
 
+  /** Those nodes are about to be answered. */
+  public void loadAhead(IntList askers) {
+    tagged.loadAhead(askers);
+  }
+
   /** A round of receipts goes to most of the cell, so the bundle that waits shares its packets. */
   public void endRoundOfReceipts() {
     gossip.relayNow();
@@ -286,6 +293,9 @@ public final class Router {
   private void onForward(int peer, Forward forward) {
     peers.charge(peer, forward.frameBytes() / HASHED_BYTES_PER_BYTE);
     if (forward.isLastHop()) {
+      var senders = new IntArrayList(forward.frames().size());
+      forward.frames().forEach(it -> senders.add(it.node()));
+      tagged.loadAhead(senders);
       forward.frames().forEach(it -> take(peer, it));
     } else {
       forwarder.passOn(peer, forward.frames());
@@ -298,7 +308,7 @@ public final class Router {
     boolean isAnswer = isAnswer(it.frame());
     if (!(isAnswer || isQuestion(it.frame()))
         || sender == peers.self()
-        || !membership.directory().admits(membership.directory().find(sender))
+        || !membership.directory().admits(sender)
         || !tagged.take(it, isAnswer)) {
       return;
     }
@@ -349,8 +359,7 @@ public final class Router {
 
   /** A guest is in no cell, nor is a seat that the newest roster has retired or has waiting. */
   private int cellOfSeat(int node) {
-    Reporter known = membership.directory().find(node);
-    return known == null || !known.isSeated() ? NONE : cells().cellOf(known);
+    return membership.directory().cellOfSeat(node);
   }
 
   private int ownCell() {

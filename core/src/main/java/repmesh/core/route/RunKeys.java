@@ -1,5 +1,7 @@
 package repmesh.core.route;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import repmesh.core.table.ByReporter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.random.RandomGenerator;
@@ -37,7 +39,7 @@ public final class RunKeys {
   private final Clock clock;
   private final byte[] privateKey = new byte[Tagging.PRIVATE_KEY_BYTES];
   private final Key publicKey;
-  private final Int2ObjectMap<Named> named = new Int2ObjectOpenHashMap<>();
+  private final ByReporter<Named> named = new ByReporter<>();
 
   public RunKeys(Tagging tagging, Clock clock, RandomGenerator random) {
     this.tagging = tagging;
@@ -59,14 +61,25 @@ public final class RunKeys {
     }
     Named known =
         named.computeIfAbsent(heartbeat.reporter(), _ -> new Named(key, clock.uptimeMillis()));
-    if (known.key.equals(key)) {
+    boolean isSame = known.key.equals(key);
+    // The next heartbeat is likely to have this very object, which is quicker to compare.
+    known.key = key;
+    if (isSame) {
       return false;
     }
-    known.key = key;
     known.sinceMillis = clock.uptimeMillis();
     known.isLaterRun = true;
     known.tagger = null;
     return true;
+  }
+
+  /** For {@link #heard}. */
+  public void loadAhead(IntList nodes) {
+    named.loadAhead(nodes, it -> it.sinceMillis);
+  }
+
+  void loadTaggersAhead(IntList nodes) {
+    named.loadAhead(nodes, it -> it.tagger == null ? 0 : it.tagger.loadAhead());
   }
 
   /** Whether a frame that was sent to the node at that uptime had a tag under its present key. */

@@ -1,5 +1,8 @@
 package repmesh.core.route;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
+import repmesh.core.table.ByReporter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -30,15 +33,20 @@ final class TaggedLinks {
   private final Peers peers;
   private final MeshClock clock;
   private final RunKeys keys;
-  private final Int2ObjectMap<Stamps> stamps = new Int2ObjectOpenHashMap<>();
+  private final ByReporter<Stamps> stamps = new ByReporter<>();
 
   /** By relay. */
-  private final Map<Integer, List<TaggedFrame>> unsent = new TreeMap<>();
+  private final Int2ObjectMap<List<TaggedFrame>> unsent = new Int2ObjectLinkedOpenHashMap<>();
 
   TaggedLinks(Peers peers, MeshClock clock, RunKeys keys) {
     this.peers = peers;
     this.clock = clock;
     this.keys = keys;
+  }
+
+  void loadAhead(IntList nodes) {
+    keys.loadTaggersAhead(nodes);
+    stamps.loadAhead(nodes, it -> it.sentMillis + it.answerMillis);
   }
 
   /** Drops the frame if this node has yet to hear its addressee's run key. */

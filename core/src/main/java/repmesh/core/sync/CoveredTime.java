@@ -45,7 +45,9 @@ final class CoveredTime {
   }
 
   void heard(int seat, List<CeilingTime> times) {
-    met = LongArrays.grow(met, seat + 1);
+    if (seat >= met.length) {
+      met = LongArrays.grow(met, seat + 1);
+    }
     unmet.computeIfAbsent(seat, _ -> new Unmet()).newest = times;
   }
 

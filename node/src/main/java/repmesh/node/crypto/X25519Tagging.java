@@ -28,11 +28,21 @@ public final class X25519Tagging implements Tagging {
     if (!X25519.calculateAgreement(privateKey, 0, theirs.toBytes(), 0, secret, 0)) {
       return null;
     }
-    var mac = new SipHash();
+    var mac = new Mac();
     mac.init(new KeyParameter(Hash.of(secret).toBytes(), 0, KEY_BYTES));
-    return message -> {
-      mac.update(message, 0, message.length);
-      return mac.doFinal();
-    };
+    return mac;
+  }
+
+  private static final class Mac extends SipHash implements Tagger {
+    @Override
+    public long tag(byte[] message) {
+      update(message, 0, message.length);
+      return doFinal();
+    }
+
+    @Override
+    public long loadAhead() {
+      return k0 + m + wordCount;
+    }
   }
 }

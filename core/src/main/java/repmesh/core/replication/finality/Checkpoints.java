@@ -1,5 +1,6 @@
 package repmesh.core.replication.finality;
 
+import repmesh.core.bytes.DecodeCache;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -101,6 +102,8 @@ public final class Checkpoints {
   private final Isolation isolation;
   private final CheckpointTally.Result result;
   private final NavigableMap<Long, Turn> turns = new TreeMap<>();
+  private final DecodeCache<List<HeadEndorsement>> sections =
+      new DecodeCache<>(32, this::readSection);
   private final List<Unjudged> unjudged = new ArrayList<>();
   private final List<Said> said = new ArrayList<>();
   private final Every asks = new Every(ASK_MILLIS);
@@ -148,15 +151,16 @@ public final class Checkpoints {
   void heard(Heartbeat heartbeat) {
     int seat = heartbeat.reporter();
     List<HeadEndorsement> endorsements =
-        heartbeat.sections().get(Sections.Tag.FINALITY, this::readSection);
+        heartbeat.sections().get(Sections.Tag.FINALITY, sections::read);
     if (endorsements == null
         || Reporter.isGuest(seat)
         || !membership.pledgesInThisTerm(heartbeat)) {
       return;
     }
     for (HeadEndorsement endorsement : endorsements) {
-      Turn turn = open(endorsement.turn());
-      if (turn != null && !turn.seatsHeard.get(seat)) {
+      Turn known = turns.get(endorsement.turn());
+      Turn turn = known != null && known.seatsHeard.get(seat) ? null : open(endorsement.turn());
+      if (turn != null) {
         turn.seatsHeard.set(seat);
         turn.tallies
             .computeIfAbsent(endorsement.checkpoint(), CheckpointTally::new)

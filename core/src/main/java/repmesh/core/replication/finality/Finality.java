@@ -1,5 +1,6 @@
 package repmesh.core.replication.finality;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
@@ -282,6 +283,10 @@ public final class Finality {
   /** The pages that were marked since either call, or null if the list needs the whole mark. */
   public @Nullable List<Hash> stepsToList(int reporter) {
     return marks.line(reporter).stepsToList();
+  }
+
+  public void loadAhead(IntList logs) {
+    marks.loadAhead(logs);
   }
 
   /** The list of receipts has saved the mark at that page. */

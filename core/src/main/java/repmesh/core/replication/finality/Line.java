@@ -90,6 +90,19 @@ final class Line {
     return mark;
   }
 
+  /** What the next page and its receipt will read. */
+  long loadAhead() {
+    PageHeader header = markHeader;
+    return steppedFrom
+        + mark.hash().d()
+        + listed.hash().d()
+        + early.size()
+        + recent.loadAhead()
+        + (header == null
+            ? 0
+            : header.entriesHash().a() + header.previous().d() + header.ancestry().beyond().d());
+  }
+
   Head finalHead() {
     return finalHead;
   }

@@ -1,5 +1,7 @@
 package repmesh.core.replication.finality;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import repmesh.core.table.ByReporter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -51,11 +53,9 @@ final class Marks {
   private final Clock clock;
   private final PageStore pages;
   private final Membership membership;
-  private final Int2ObjectMap<Line> lines = new Int2ObjectOpenHashMap<>();
+  private final ByReporter<Line> lines = new ByReporter<>();
 
-  /** The seats' lines again, and their marks' numbers, which are all read many times a second. */
-  private @Nullable Line[] ofSeat = {};
-
+  /** The numbers of the seats' marks, which are all read many times a second. */
   private long[] markedOfSeat = {};
 
   private final Deque<Waiter> waiters = new ArrayDeque<>();
@@ -117,7 +117,7 @@ final class Marks {
 
   /** To look at. Changes that the file must have go through this class. */
   Line line(int log) {
-    Line line = Reporter.isGuest(log) ? lines.get(log) : log < ofSeat.length ? ofSeat[log] : null;
+    Line line = lines.get(log);
     return line != null ? line : newLine(log);
   }
 
@@ -127,11 +127,7 @@ final class Marks {
   }
 
   List<Integer> logsWhere(Predicate<Line> test) {
-    return lines.int2ObjectEntrySet().stream()
-        .filter(it -> test.test(it.getValue()))
-        .map(Int2ObjectMap.Entry::getIntKey)
-        .sorted()
-        .toList();
+    return lines.reporters().filter(log -> test.test(line(log))).boxed().toList();
   }
 
   /** Whether this key has lost its marks, and has yet to learn some again. */
@@ -160,6 +156,10 @@ final class Marks {
           Reporter author = membership.directory().find(log);
           return author == null || author.retired() || membership.hasForked(log);
         });
+  }
+
+  void loadAhead(IntList logs) {
+    lines.loadAhead(logs, Line::loadAhead);
   }
 
   void heard(Page page) {
@@ -316,9 +316,7 @@ final class Marks {
     var line = new Line(log, pages);
     lines.put(log, line);
     if (!Reporter.isGuest(log)) {
-      ofSeat = ObjectArrays.grow(ofSeat, log + 1);
       markedOfSeat = LongArrays.grow(markedOfSeat, log + 1);
-      ofSeat[log] = line;
     }
     return line;
   }

@@ -39,6 +39,10 @@ final class RecentPages {
     ring[at + 4] = uptimeMillis;
   }
 
+  long loadAhead() {
+    return ring[placeOf(next() - 1)] + ring[placeOf(next()) + LONGS_PER_PAGE - 1];
+  }
+
   int size() {
     return size;
   }
