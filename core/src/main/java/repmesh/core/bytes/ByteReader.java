@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -161,6 +162,13 @@ public final class ByteReader {
     require(length <= remaining(), "cut short");
     at += length;
     return new ByteReader(bytes, at - length, at);
+  }
+
+  /** What {@code skip} passes over, to be read in place. */
+  public ByteReader passed(Consumer<ByteReader> skip) {
+    int from = at;
+    skip.accept(this);
+    return new ByteReader(bytes, from, at);
   }
 
   /** ASCII only, so that what is read is written back the same. */

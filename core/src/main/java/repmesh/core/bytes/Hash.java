@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A SHA-256 digest. */
 public record Hash(long a, long b, long c, long d) {
+  public static final int BYTES = 4 * Long.BYTES;
   public static final Hash NONE = new Hash(0, 0, 0, 0);
 
   /**
@@ -63,7 +64,7 @@ public record Hash(long a, long b, long c, long d) {
   }
 
   public byte[] toBytes() {
-    var out = new ByteWriter(4 * Long.BYTES);
+    var out = new ByteWriter(BYTES);
     write(out);
     return out.toBytes();
   }

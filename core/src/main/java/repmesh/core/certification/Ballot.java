@@ -67,9 +67,13 @@ final class Ballot {
     return vouchers.seats();
   }
 
-  /** Equal ones are mostly the same object, which makes a repeat quick to tell. */
   SeatSupport supportIn(Vote vote) {
-    SeatSupport support = SeatSupport.of(vote, claim);
+    return supportIn(SharedVote.of(vote));
+  }
+
+  /** Equal ones are mostly the same object, which makes a repeat quick to tell. */
+  SeatSupport supportIn(SharedVote vote) {
+    SeatSupport support = vote.supportFor(claim);
     int known = usual.indexOf(support);
     if (known < 0 && usual.size() < MOST_USUAL_SUPPORTS) {
       usual.add(support);

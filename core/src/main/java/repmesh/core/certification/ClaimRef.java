@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
 
 /** Some findings of a claim: a bit for each. The mask is never changed. */
 public record ClaimRef(ClaimId id, BitSet mask) {
@@ -52,6 +53,17 @@ public record ClaimRef(ClaimId id, BitSet mask) {
     mask.set(from, to);
     ByteReader.require(!mask.isEmpty(), "a reference names a finding");
     return new ClaimRef(id, mask);
+  }
+
+  /** The bytes that {@link #read} would take, if they are valid. */
+  static ByteReader next(ByteReader in) {
+    return in.passed(it -> {
+      it.number();
+      it.skip(Hash.BYTES);
+      it.number();
+      it.number();
+      it.skip(it.integer());
+    });
   }
 
   static List<ClaimRef> firstWithin(int mostBytes, int mostRefs, List<ClaimRef> refs) {

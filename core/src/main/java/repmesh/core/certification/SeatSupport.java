@@ -1,8 +1,6 @@
 package repmesh.core.certification;
 
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,22 +13,19 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record SeatSupport(long[] vouched, long[] counted, long[] named, long[] whole) {
-  private static final long[] EMPTY = {};
+  static final long[] EMPTY = {};
   static final SeatSupport NONE = new SeatSupport(EMPTY, EMPTY, EMPTY, EMPTY);
 
-  static SeatSupport of(Vote vote, Claim claim) {
-    // Before there were counts, W - f endorsements made a certificate, as W - f names still do.
-    List<ClaimRef> names =
-        vote.namedAtMillis() == Vote.BEFORE_COUNTS ? vote.vouchedFor() : vote.named();
-    long[] named = within(claim, names);
-    long[] endorsed = or(named, within(claim, vote.endorsed()));
-    long[] counted = or(named, within(claim, vote.counted()));
+  /** Of what the three lists of a vote have. */
+  static SeatSupport of(long[] named, long[] onlyEndorsed, long[] onlyCounted, int ofClaim) {
+    long[] endorsed = or(named, onlyEndorsed);
+    long[] counted = or(named, onlyCounted);
     int findings = 0;
     for (long word : endorsed) {
       findings += Long.bitCount(word);
     }
     return new SeatSupport(
-        or(endorsed, counted), counted, named, findings == claim.findingCount() ? endorsed : EMPTY);
+        or(endorsed, counted), counted, named, findings == ofClaim ? endorsed : EMPTY);
   }
 
   boolean covers(SeatSupport other) {
@@ -62,15 +57,6 @@ record SeatSupport(long[] vouched, long[] counted, long[] named, long[] whole) {
     return Arrays.hashCode(vouched);
   }
 
-  private static long[] within(Claim claim, List<ClaimRef> refs) {
-    BitSet mask = Vote.maskIn(refs, claim.id());
-    if (mask == null) {
-      return EMPTY;
-    }
-    return (mask.length() > claim.findingCount() ? mask.get(0, claim.findingCount()) : mask)
-        .toLongArray();
-  }
-
   @SuppressWarnings("ReferenceEquality")
   private static boolean covers(long[] all, long[] some) {
     if (all == some || some.length > all.length) {
@@ -83,7 +69,7 @@ record SeatSupport(long[] vouched, long[] counted, long[] named, long[] whole) {
     return beyond == 0;
   }
 
-  private static long[] or(long[] some, long[] others) {
+  static long[] or(long[] some, long[] others) {
     if (covers(some, others)) {
       return some;
     }

@@ -1,6 +1,5 @@
 package repmesh.core.certification;
 
-import repmesh.core.table.ByReporter;
 import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -13,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.sync.SeatProgress;
+import repmesh.core.table.ByReporter;
 
 /** Each seat's newest vote, and up to when this node holds all that the seat has named. */
 final class SeatVotes {

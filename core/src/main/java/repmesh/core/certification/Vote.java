@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
@@ -186,18 +187,18 @@ public record Vote(
   }
 
   public static Vote read(ByteReader in) {
-    return readAfter(in.number(), in);
+    return readAfter(in.number(), in, ClaimRef::read);
   }
 
-  static Vote readAfter(long watermarkMillis, ByteReader in) {
-    List<ClaimRef> named = in.list(MAX_REFS, ClaimRef::read);
-    List<ClaimRef> endorsed = in.list(MAX_REFS, ClaimRef::read);
+  static Vote readAfter(long watermarkMillis, ByteReader in, Function<ByteReader, ClaimRef> ref) {
+    List<ClaimRef> named = in.list(MAX_REFS, ref);
+    List<ClaimRef> endorsed = in.list(MAX_REFS, ref);
     boolean isEarlier = in.remaining() > 0 && in.flag();
     boolean hasForgotten = in.remaining() > 0 && in.flag();
     if (in.remaining() == 0) {
       return new Vote(watermarkMillis, named, endorsed, List.of(), BEFORE_COUNTS, hasForgotten);
     }
-    List<ClaimRef> counted = in.list(MAX_REFS, ClaimRef::read);
+    List<ClaimRef> counted = in.list(MAX_REFS, ref);
     return new Vote(
         watermarkMillis, named, endorsed, counted, isEarlier ? in.number() : NOW, hasForgotten);
   }

@@ -1,11 +1,10 @@
 package repmesh.core.certification;
 
-import repmesh.core.host.Timing;
-import repmesh.core.bytes.DecodeCache;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Arrays;
+import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.DecodeCache;
+import repmesh.core.host.Timing;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Sections;
 
@@ -14,12 +13,26 @@ import repmesh.core.log.Sections;
  * lists.
  */
 final class VoteReader {
-  private final DecodeCache<SharedVote> lists =
-      new DecodeCache<>(256, in -> new SharedVote(Vote.readAfter(Timing.NEVER, in)));
+  private final DecodeCache<SharedVote> lists = new DecodeCache<>(256, this::readLists);
+  private final DecodeCache<SharedRef> refs =
+      new DecodeCache<>(1_024, in -> new SharedRef(ClaimRef.read(in)));
 
   /** Null if it has none, or a malformed one. */
   SeatVotes.@Nullable Signed of(Heartbeat heartbeat) {
     return heartbeat.sections().get(Sections.Tag.CERTIFICATION, in -> read(heartbeat, in));
+  }
+
+  private SharedVote readLists(ByteReader in) {
+    var all = new ArrayList<SharedRef>();
+    Vote vote =
+        Vote.readAfter(
+            Timing.NEVER,
+            in,
+            it -> {
+              all.add(refs.read(ClaimRef.next(it)));
+              return all.getLast().ref();
+            });
+    return new SharedVote(vote, all);
   }
 
   private SeatVotes.Signed read(Heartbeat heartbeat, ByteReader in) {

@@ -1,9 +1,6 @@
 package repmesh.core.gossip;
 
 import it.unimi.dsi.fastutil.ints.IntList;
-import repmesh.core.table.ByReporter;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
@@ -13,6 +10,7 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Page;
 import repmesh.core.log.SignedHead;
+import repmesh.core.table.ByReporter;
 
 /**
  * The pages that this node can serve from memory. Each stays long enough for partners to pull it: a

@@ -1,17 +1,12 @@
 package repmesh.core.membership;
 
 import it.unimi.dsi.fastutil.ints.IntList;
-import repmesh.core.table.ByReporter;
-import repmesh.core.bytes.DecodeCache;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.DecodeCache;
 import repmesh.core.bytes.Hash;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Timing;
@@ -19,6 +14,7 @@ import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Sections;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
+import repmesh.core.table.ByReporter;
 
 /** What each key's newest heartbeat says of rosters. */
 final class SeatWords {
@@ -71,7 +67,8 @@ final class SeatWords {
   void heard(Heartbeat heartbeat) {
     int key = heartbeat.reporter();
     Said before = byKey.get(key);
-    if (Reporter.isGuest(key) || (before != null && heartbeat.stampMillis() <= before.stampMillis)) {
+    if (Reporter.isGuest(key)
+        || (before != null && heartbeat.stampMillis() <= before.stampMillis)) {
       return;
     }
     MembershipSection section = sectionOf(heartbeat);
@@ -91,7 +88,9 @@ final class SeatWords {
   /** The words that could go into one proof now. Their signatures are not checked yet. */
   List<Readiness> recent(long nowMillis, Function<MembershipSection, @Nullable Readiness> wordIn) {
     long latestMillis = nowMillis + Timing.SPREAD_MILLIS;
-    return byKey.reporters().boxed()
+    return byKey
+        .reporters()
+        .boxed()
         .<Readiness>mapMulti((key, words) -> {
           Readiness word = wordIn.apply(Objects.requireNonNull(byKey.get(key)).section);
           if (word != null

@@ -1,8 +1,8 @@
 package repmesh.core.policy;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import static repmesh.core.host.Timing.NEVER;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

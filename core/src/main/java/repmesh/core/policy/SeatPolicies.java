@@ -1,26 +1,24 @@
 package repmesh.core.policy;
 
-import repmesh.core.bytes.ByteReader;
-import it.unimi.dsi.fastutil.ints.IntList;
-import repmesh.core.table.ByReporter;
-import repmesh.core.bytes.DecodeCache;
 import static repmesh.core.host.Timing.NEVER;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.DecodeCache;
 import repmesh.core.bytes.Hash;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Sections;
 import repmesh.core.membership.Quorums;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
+import repmesh.core.table.ByReporter;
 
 /**
  * Which policy each seat's heartbeat names. This node's own only grows, so it holds all of any that
@@ -144,7 +142,8 @@ final class SeatPolicies {
   void heard(Heartbeat heartbeat) {
     Seat seat = seat(heartbeat.reporter());
     Section named =
-        Objects.requireNonNullElse(heartbeat.sections().get(Sections.Tag.POLICY, sections::read), leftOut);
+        Objects.requireNonNullElse(
+            heartbeat.sections().get(Sections.Tag.POLICY, sections::read), leftOut);
     if (heartbeat.stampMillis() >= seat.stampMillis) {
       meet(seat);
       seat.stampMillis = heartbeat.stampMillis();

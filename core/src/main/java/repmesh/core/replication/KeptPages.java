@@ -1,9 +1,6 @@
 package repmesh.core.replication;
 
 import it.unimi.dsi.fastutil.ints.IntList;
-import repmesh.core.table.ByReporter;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -22,6 +19,7 @@ import repmesh.core.bytes.Hash;
 import repmesh.core.host.SideRecord;
 import repmesh.core.replication.finality.SavedMark;
 import repmesh.core.roster.Reporter;
+import repmesh.core.table.ByReporter;
 
 /**
  * The pages for which this node has given receipts. No roster says whose keeper or stand-in it has

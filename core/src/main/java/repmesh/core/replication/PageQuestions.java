@@ -1,11 +1,7 @@
 package repmesh.core.replication;
 
-import repmesh.core.roster.Holders;
-import java.util.BitSet;
-import repmesh.core.table.LongByReporter;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,7 +17,9 @@ import repmesh.core.log.StoredPage;
 import repmesh.core.membership.Membership;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.Holders;
 import repmesh.core.route.Router;
+import repmesh.core.table.LongByReporter;
 import repmesh.core.wire.MessageType;
 
 /**

@@ -85,7 +85,8 @@ final class WaitingReceipts {
 
   private Receipt receiptAt(long row, long term) {
     var hash =
-        new Hash(field(row, HASH), field(row, HASH + 1), field(row, HASH + 2), field(row, HASH + 3));
+        new Hash(
+            field(row, HASH), field(row, HASH + 1), field(row, HASH + 2), field(row, HASH + 3));
     return new Receipt(
         new Head(field(row, NUMBER), hash), Receipt.SORTS.get((int) field(row, SYNCED)), term);
   }

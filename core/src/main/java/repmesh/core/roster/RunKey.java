@@ -60,7 +60,13 @@ public final class RunKey {
 
   /** Reads a byte of each of its lines of the cache. */
   public long loadAhead() {
-    return bytes[0] + bytes[64] + bytes[128] + bytes[192] + bytes[256] + bytes[320] + bytes[BYTES - 1];
+    return bytes[0]
+        + bytes[64]
+        + bytes[128]
+        + bytes[192]
+        + bytes[256]
+        + bytes[320]
+        + bytes[BYTES - 1];
   }
 
   public void write(ByteWriter out) {

@@ -1,13 +1,9 @@
 package repmesh.core.route;
 
-import repmesh.core.table.LongByReporter;
-import repmesh.core.table.ByReporter;
 import static repmesh.core.route.CellRelays.NONE;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -22,6 +18,8 @@ import repmesh.core.membership.Membership;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
+import repmesh.core.table.ByReporter;
+import repmesh.core.table.LongByReporter;
 import repmesh.core.time.MeshClock;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.MessageType;

@@ -1,9 +1,6 @@
 package repmesh.core.route;
 
 import it.unimi.dsi.fastutil.ints.IntList;
-import repmesh.core.table.ByReporter;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Clock;
@@ -13,6 +10,7 @@ import repmesh.core.host.Timing;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.RunKey;
+import repmesh.core.table.ByReporter;
 
 /**
  * The secrets between this node's run key and those of the others' newest heartbeats. No tag

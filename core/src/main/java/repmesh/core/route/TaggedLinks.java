@@ -1,18 +1,15 @@
 package repmesh.core.route;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntList;
-import repmesh.core.table.ByReporter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Tagging.Tagger;
 import repmesh.core.host.Timing;
+import repmesh.core.table.ByReporter;
 import repmesh.core.time.MeshClock;
 
 /**

@@ -62,10 +62,10 @@ final class VoteBenchmark {
   }
 
   private static void count(SeatVotes.Signed signed, Map<ClaimId, Ballot> open) {
-    signed.vote().vouchedFor().stream()
-        .map(ref -> open.get(ref.id()))
+    signed.shared().refs().stream()
+        .map(ref -> open.get(ref.ref().id()))
         .distinct()
-        .forEach(ballot -> ballot.add(signed.heartbeat(), ballot.supportIn(signed.vote())));
+        .forEach(ballot -> ballot.add(signed.heartbeat(), ballot.supportIn(signed.shared())));
   }
 
   /** The oldest claim is named, the next two are counted, and all but the oldest are endorsed. */

@@ -1,6 +1,5 @@
 package repmesh.core.replication.finality;
 
-import repmesh.core.bytes.DecodeCache;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -17,6 +16,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.DecodeCache;
 import repmesh.core.bytes.Hash;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Every;

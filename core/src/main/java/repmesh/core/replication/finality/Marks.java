@@ -1,11 +1,7 @@
 package repmesh.core.replication.finality;
 
 import it.unimi.dsi.fastutil.ints.IntList;
-import repmesh.core.table.ByReporter;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,7 +11,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Clock;
@@ -30,6 +25,7 @@ import repmesh.core.log.StoredPage;
 import repmesh.core.membership.Closing;
 import repmesh.core.membership.Membership;
 import repmesh.core.roster.Reporter;
+import repmesh.core.table.ByReporter;
 
 /** The line of every log, and the one file beside the key that has their marks and final heads. */
 final class Marks {
