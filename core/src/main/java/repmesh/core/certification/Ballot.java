@@ -271,7 +271,7 @@ final class Ballot {
   }
 
   static boolean counts(Roster roster, int reporter) {
-    return reporter < roster.rows().size() && roster.rows().get(reporter).isSeated();
+    return roster.isSeated(reporter);
   }
 
   static int bytesOf(Heartbeat heartbeat) {

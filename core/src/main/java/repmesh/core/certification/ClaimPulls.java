@@ -69,10 +69,10 @@ final class ClaimPulls {
     }
   }
 
-  /** Whether it endorses a claim that this node has not taken. */
+  /** Whether it endorses a claim that this node has never taken. */
   boolean lacksAnyOf(SeatVotes.Signed signed) {
-    for (ClaimRef ref : signed.vote().endorsed()) {
-      if (!taken.containsKey(ref.id())) {
+    for (SharedRef ref : signed.shared().endorsed()) {
+      if (!ref.hasBeenIn(taken)) {
         return true;
       }
     }

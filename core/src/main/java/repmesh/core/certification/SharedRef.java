@@ -14,6 +14,7 @@ final class SharedRef {
   private long heldVersion = -1;
   private boolean isHeld;
   private boolean isTip;
+  private boolean wasTaken;
   private long ballotVersion = -1;
   private @Nullable Ballot ballot;
 
@@ -45,6 +46,11 @@ final class SharedRef {
       ballot = open.get(ref.id());
     }
     return ballot;
+  }
+
+  boolean hasBeenIn(Map<ClaimId, ClaimMessage.SignedClaim> taken) {
+    wasTaken = wasTaken || taken.containsKey(ref.id());
+    return wasTaken;
   }
 
   /** The mask as far as its own claim has findings. It is never changed. */

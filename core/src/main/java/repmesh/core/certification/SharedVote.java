@@ -37,6 +37,10 @@ final class SharedVote {
     return refs;
   }
 
+  List<SharedRef> endorsed() {
+    return refs.subList(vote.named().size(), vote.named().size() + vote.endorsed().size());
+  }
+
   SeatSupport supportFor(Claim claim) {
     long[] named = SeatSupport.EMPTY;
     long[] endorsed = named;

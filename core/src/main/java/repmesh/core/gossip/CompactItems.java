@@ -87,12 +87,9 @@ final class CompactItems {
 
   /** The same, and notes whose key to ask for if that fails. */
   @Nullable Item openOrWant(CompactItem compact) {
-    if (!clock.isKnown()) {
-      return null;
-    }
-    Item item = open(compact);
+    Item item = clock.isKnown() ? open(compact) : null;
     int author = compact.reporter();
-    if (item == null && logs.followsHeartbeats(author)) {
+    if (item == null && clock.isKnown() && logs.followsHeartbeats(author)) {
       diagnostics.count("items_under_unknown_keys");
       if (compact.stampMillis() > logs.of(author).newestMillis()
           && clock.uptimeMillis() >= askFromMillis.get(author)) {

@@ -11,7 +11,6 @@ import repmesh.core.log.PageStore;
 import repmesh.core.log.SignedHead;
 import repmesh.core.log.StoredPage;
 import repmesh.core.table.Salt;
-import repmesh.core.time.MeshClock;
 
 /** What this node has heard, and all that it can serve from. */
 record Holdings(
@@ -32,9 +31,9 @@ record Holdings(
   }
 
   /** Takes a page that has just been heard, and tells whether the spool had room for it. */
-  boolean add(Page page, MeshClock clock) {
-    cache.add(page, clock.uptimeMillis());
-    return saved.add(page, saved.recordOf(page), clock.nowMillis());
+  boolean add(Page page, long nowMillis, long uptimeMillis) {
+    cache.add(page, uptimeMillis);
+    return saved.add(page, saved.recordOf(page), nowMillis);
   }
 
   /** The signed head of a heard page, if it is still in memory. */

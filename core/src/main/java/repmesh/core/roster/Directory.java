@@ -48,7 +48,6 @@ public final class Directory {
   /** Of the rows, since each step to one would miss the cache. Never changed. */
   private final BitSet admitted = new BitSet();
 
-  private final BitSet seated = new BitSet();
   private final Int2ObjectMap<Reporter> guests = new Int2ObjectOpenHashMap<>();
   private final List<Reporter> reporters;
   private final Map<Key, Reporter> guestsByKey = new TreeMap<>();
@@ -69,7 +68,6 @@ public final class Directory {
     this.rows = roster.rows().toArray(Reporter[]::new);
     for (int row = 0; row < rows.length; row++) {
       admitted.set(row, admits(rows[row]));
-      seated.set(row, rows[row].isSeated());
     }
     for (Invitation invitation : invitations.values()) {
       Reporter first = find(invitation.key());
@@ -116,7 +114,7 @@ public final class Directory {
 
   /** The cell of a seat that counts, and otherwise -1. */
   public int cellOfSeat(int number) {
-    return number >= 0 && seated.get(number) ? seats.cells.cellOfRow(number) : -1;
+    return number >= 0 && roster.isSeated(number) ? seats.cells.cellOfRow(number) : -1;
   }
 
   /**

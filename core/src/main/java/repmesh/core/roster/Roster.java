@@ -33,6 +33,10 @@ public final class Roster {
   private final List<Reporter> listed;
   private final List<Reporter> seats;
   private final IntList seatNumbers;
+
+  /** The same, since each step to a row would miss the cache. Never changed. */
+  private final BitSet seated = new BitSet();
+
   private final Hash meshId;
 
   /** When each seat began to count, retired ones too, in order. */
@@ -62,6 +66,9 @@ public final class Roster {
     this.listed = rows.stream().filter(row -> !row.retired()).toList();
     this.seats = listed.stream().filter(Reporter::isSeated).toList();
     this.seatNumbers = IntList.of(seats.stream().mapToInt(Reporter::number).toArray());
+    for (int row = 0; row < rows.size(); row++) {
+      seated.set(row, this.rows.get(row).isSeated());
+    }
     this.meshId = charter.meshId();
     this.madeMillis =
         rows.stream()
@@ -226,7 +233,7 @@ public final class Roster {
 
   /** Whether that number is the current key of a seat that counts. */
   public boolean isSeated(int number) {
-    return number < rows.size() && rows.get(number).isSeated();
+    return seated.get(number);
   }
 
   /** Throws {@link RefusedException} if none is {@link #listed} under that name. */

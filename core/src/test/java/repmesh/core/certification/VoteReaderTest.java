@@ -51,12 +51,13 @@ class VoteReaderTest {
 
   /** A claim may come twice, and a mask may go beyond its findings. */
   private List<ClaimRef> anyRefs() {
-    return Stream.generate(() -> {
-          var mask = new BitSet();
-          mask.set(0, FINDINGS - 10 + 10 * random.nextInt(3));
-          random.ints(random.nextInt(3), 0, FINDINGS).forEach(mask::clear);
-          return new ClaimRef(claims.get(random.nextInt(claims.size())).id(), mask);
-        })
+    return Stream.generate(
+            () -> {
+              var mask = new BitSet();
+              mask.set(0, FINDINGS - 10 + 10 * random.nextInt(3));
+              random.ints(random.nextInt(3), 0, FINDINGS).forEach(mask::clear);
+              return new ClaimRef(claims.get(random.nextInt(claims.size())).id(), mask);
+            })
         .limit(random.nextInt(4))
         .toList();
   }

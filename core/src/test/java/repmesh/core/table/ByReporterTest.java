@@ -19,7 +19,8 @@ class ByReporterTest {
     var objects = new ByReporter<Long>();
     var figures = new LongByReporter();
     for (int step = 0; step < 2_000; step++) {
-      int reporter = NEAR[random.nextInt(Math.min(NEAR.length, 1 + step / 200))] + random.nextInt(20);
+      int reporter =
+          NEAR[random.nextInt(Math.min(NEAR.length, 1 + step / 200))] + random.nextInt(20);
       long value = random.nextLong();
       assertThat(objects.get(reporter)).isEqualTo(plain.get(reporter));
       assertThat(figures.get(reporter)).isEqualTo(plain.getOrDefault(reporter, 0L));
