@@ -70,7 +70,7 @@ public final class ThreadWorker implements Worker {
     Throwable cause = failure;
     failure = null;
     if (cause != null) {
-      throw new IllegalStateException("a task of the core's failed", cause);
+      throw new InternalError("a task of the core's failed", cause);
     }
   }
 }

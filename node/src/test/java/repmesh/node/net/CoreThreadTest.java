@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import repmesh.node.ThreadWorker;
 
 class CoreThreadTest {
   private final CompletableFuture<Throwable> death = new CompletableFuture<>();
@@ -74,15 +75,32 @@ class CoreThreadTest {
     assertThat(unhurriedMillis.join()).isGreaterThanOrEqualTo(laterMillis);
   }
 
+  /** A tick that fails is followed by turns without one, which succeed. */
   @Test
-  void aCoreThatKeepsFailingEndsTheNode() {
+  void oneTurnThatFailsEndsTheNode() {
+    var failure = new IllegalStateException("planted by the test");
     takeTurns(() -> {
-      throw new IllegalStateException("planted by the test");
+      if (turnsMillis.size() == 1) {
+        throw failure;
+      }
+      return Long.MAX_VALUE;
     });
 
     eventually(death::isDone);
 
-    assertThat(turnsMillis).hasSizeGreaterThan(1);
+    assertThat(death.join()).isSameAs(failure);
+  }
+
+  @Test
+  void soDoesATaskThatMeetsTheFailureOfAWorker() {
+    var worker = new ThreadWorker();
+    worker.submit(() -> {
+      throw new IllegalStateException("planted by the test");
+    });
+
+    thread.execute(worker::finish);
+
+    eventually(death::isDone);
   }
 
   private void takeTurns(LongSupplier turn) {

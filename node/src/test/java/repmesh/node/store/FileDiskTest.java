@@ -145,6 +145,26 @@ class FileDiskTest {
   }
 
   @Test
+  void aChoreThatDiesOfABugIsThrownOnTheCoresThreadAndOneThatTheDiskFailsIsNot()
+      throws IOException {
+    var tasks = new ArrayList<Runnable>();
+    var bug = new IllegalStateException("planted by the test");
+    try (var disk = FileDisk.openWithoutChores(folder, tasks::add, Sizes.REAL, new Drive())) {
+      disk.attempt(() -> {
+        throw new IOException("planted by the test");
+      });
+      assertThat(tasks).isEmpty();
+
+      disk.attempt(() -> {
+        throw bug;
+      });
+    }
+
+    assertThat(tasks).hasSize(1);
+    assertThatThrownBy(tasks.getFirst()::run).isInstanceOf(InternalError.class).hasCause(bug);
+  }
+
+  @Test
   void replacedValuesStopUsingTheDisk() throws IOException {
     try (var small = new SmallDisk(folder, new Drive())) {
       small.disk.save("claim", page(1));
