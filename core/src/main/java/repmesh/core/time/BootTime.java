@@ -14,10 +14,10 @@ import repmesh.core.host.SideRecord;
  * never ahead, whatever the clock does, and the record goes with the boot.
  */
 final class BootTime {
-  /** The time that a node keeps and its machine's clock, each less the uptime, and the term. */
-  record Kept(long offset, long wallOffset, long term) {}
+  /** The time that a node keeps, less the uptime, and the term. */
+  record Kept(long offset, long term) {}
 
-  private static final int BYTES = 4 * Long.BYTES;
+  private static final int BYTES = 3 * Long.BYTES;
 
   private final SideRecord file;
   private final Clock clock;
@@ -32,21 +32,22 @@ final class BootTime {
   @Nullable Kept load(long term) {
     byte[] bytes = file.load();
     OptionalLong sinceBootMillis = clock.sinceBootMillis();
-    if (bytes == null || bytes.length != BYTES || sinceBootMillis.isEmpty()) {
+    if (bytes == null || bytes.length < BYTES || sinceBootMillis.isEmpty()) {
       return null;
     }
     var in = new ByteReader(bytes);
     long passedMillis = sinceBootMillis.getAsLong() - in.fixed64();
-    long shift = passedMillis - clock.uptimeMillis();
-    var kept = new Kept(in.fixed64() + shift, in.fixed64() + shift, in.fixed64());
+    long offset = in.fixed64() + passedMillis - clock.uptimeMillis();
+    // An earlier release has the machine's clock here.
+    in.skip(bytes.length - BYTES);
+    var kept = new Kept(offset, in.fixed64());
     return passedMillis >= 0 && kept.term >= term ? kept : null;
   }
 
   void save(Kept kept) {
     if (saved != null
         && saved.term == kept.term
-        && Math.abs(saved.offset - kept.offset) <= PRECISION_MILLIS
-        && Math.abs(saved.wallOffset - kept.wallOffset) <= PRECISION_MILLIS) {
+        && Math.abs(saved.offset - kept.offset) <= PRECISION_MILLIS) {
       return;
     }
     saved = kept;
@@ -59,7 +60,6 @@ final class BootTime {
                 ByteWriter.encode(out -> {
                   out.fixed64(sinceBootMillis);
                   out.fixed64(uptimeMillis + kept.offset);
-                  out.fixed64(uptimeMillis + kept.wallOffset);
                   out.fixed64(kept.term);
                 }),
                 () -> {}));

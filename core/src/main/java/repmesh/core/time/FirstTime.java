@@ -149,11 +149,15 @@ final class FirstTime {
    */
   private static TimeReadings byTheDisks(TimeReadings answers, LiarBound liars) {
     TimeReadings readings = answers;
-    TimeReadings clocks = answers.where(it -> !isRefuted(it));
+    // If most are a little behind their disks, it is the mesh's time that was ahead.
+    boolean areMostSound =
+        2 * answers.where(it -> it.slowMillis() <= AGREEMENT_MILLIS).count() > answers.count();
+    long slackMillis = areMostSound ? AGREEMENT_MILLIS : ROUGH_MILLIS;
+    TimeReadings clocks = answers.where(it -> it.slowMillis() <= slackMillis);
     if (liars.isExceededBy(clocks)) {
       long offset =
           Math.min(liars.highest(clocks), clocks.reachedBy(wideOf(clocks.count(), liars)));
-      readings = readings.raised(FirstTime::isRefuted, offset);
+      readings = readings.raised(it -> it.slowMillis() > slackMillis, offset);
     }
     OptionalLong proved = provedOffset(answers, liars);
     return proved.isPresent() ? readings.raised(_ -> true, proved.getAsLong()) : readings;
@@ -162,10 +166,6 @@ final class FirstTime {
   private static OptionalLong provedOffset(TimeReadings answers, LiarBound liars) {
     TimeReadings disks = answers.where(it -> it.slowMillis() > 0);
     return liars.isExceededBy(disks) ? OptionalLong.of(liars.highest(disks)) : OptionalLong.empty();
-  }
-
-  private static boolean isRefuted(TimeReading reading) {
-    return reading.slowMillis() > ROUGH_MILLIS;
   }
 
   private static int wideOf(int seats, LiarBound liars) {
@@ -177,7 +177,7 @@ final class FirstTime {
     long disksMillis = savedMillis(answers, liars);
     long provedOffset =
         Math.max(disksMillis - startedMillis, provedOffset(answers, liars).orElse(Long.MIN_VALUE));
-    TimeReadings clocks = answers.where(it -> !isRefuted(it));
+    TimeReadings clocks = answers.where(it -> it.slowMillis() <= ROUGH_MILLIS);
     int silent = answers.seats() - answers.count();
     return disksMillis != Timing.NEVER
         && offset > provedOffset + USUAL_OUTAGE_MILLIS

@@ -201,6 +201,64 @@ class WrongClocksTest {
     assertThat(story.honest()).map(node -> node.stateOf(TARGET)).containsOnly(State.NONE);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 3_600})
+  void aClockThatIsBehindItsDiskHoldsNoStartOfAllBack(int secondsBehind) {
+    var story = new Story(5, 1);
+    story.mesh.run(5_000);
+    story.mesh.nodes().forEach(TestNode::cutPower);
+    story.mesh.run(20_000);
+
+    story.mesh.node(0).stepClock(-secondsBehind * 1_000L);
+    story.mesh.nodes().subList(0, 3).forEach(TestNode::start);
+    story.mesh.run(15_000);
+    story.mesh.nodes().subList(3, 5).forEach(TestNode::start);
+    story.awaitReady();
+
+    assertThatTheTimeIsRight(story);
+  }
+
+  /** The mesh's time is a little ahead, so every right clock is behind its disk. */
+  @Test
+  void butAFewFastClocksDoNotLeadMostThatAre() {
+    var story = new Story(7, 1);
+    story.mesh.run(5_000);
+    story.mesh.nodes().forEach(TestNode::cutPower);
+
+    story.mesh.nodes().forEach(node -> node.stepClock(node.number() < 2 ? HOUR : -10_000));
+    story.mesh.nodes().forEach(TestNode::start);
+    story.awaitReady();
+
+    assertThat(story.mesh.node(0).core().meshMillis()).isLessThan(story.mesh.nowMillis() + 3_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStartOfAllMendsATimeThatIsBehindThoughOneNodeStartsFirst(boolean reboots) {
+    var story = new Story(4, 1);
+    story.mesh.nodes().forEach(TestNode::cutPower);
+    story.mesh.nodes().forEach(node -> node.stepClock(-HOUR));
+    story.mesh.run(HOUR + 5_000);
+    story.mesh.nodes().forEach(TestNode::start);
+    story.awaitReady();
+    story.mesh.nodes().forEach(node -> node.stepClock(HOUR));
+    story.mesh.run(5_000);
+
+    story.mesh.nodes().forEach(node -> node.stop(reboots));
+    story.mesh.node(0).start();
+    story.mesh.run(15_000);
+    story.mesh.nodes().subList(1, 4).forEach(TestNode::start);
+    story.awaitReady();
+
+    assertThatTheTimeIsRight(story);
+  }
+
+  private static void assertThatTheTimeIsRight(Story story) {
+    assertThat(story.honest())
+        .map(node -> node.core().meshMillis() - story.mesh.nowMillis())
+        .allMatch(errorMillis -> Math.abs(errorMillis) < 1_000);
+  }
+
   @Test
   void theTimeThatABareMajorityKeptWithoutCertificatesDoesNotGoBack() {
     var story = new Story(7, 1);
