@@ -10,7 +10,7 @@ Three tested `2ad66f08` on real processes, and found 18 bugs that were not known
 | Closings | 3 | All with forced rosters, and fixed. Their tests showed [two more](bugs/force-with-a-lagging-survivor.md), which are open |
 | Pauses and weights | 5 | Fixed, but for a variant of [the full room](bugs/full-room-scores-only-errors.md) and one of the drafted lift |
 | The sensor | 9 | Two came from [the fix of repeats](bugs/sflow-repeats-count-twice.md), and are fixed. Seven are open |
-| The time, the heap, thin links | 3 | All about restarts in a cut or of all, and open |
+| The time, the heap, thin links | 3 | All about restarts [in a cut](bugs/reboot-in-a-cut-drops-renewal.md) or [of all](bugs/start-of-all-keeps-slow-time.md). Fixed |
 
 Nobody has yet tried to break the fixes that those finds led to, or those of the enforcers and bouncers.
 
@@ -26,9 +26,6 @@ The first seven have been fixed since: see [lifts at the sensor](lifts-at-the-se
 | lift-since-mutes-an-unblocked-attack | No block ends, and a running sensor does not read the policy's lifts |
 | use-window-forgets | The hour runs from the first call, and then all hosts are forgotten |
 | syslog-takes-slower-proxy-for-idle, syslog-repeats-for-ever | `SyslogSender` guesses from the time of a close whether lines arrived |
-| reboot-in-a-cut-ends-renewed-local | `SavedAttacks` keeps a quorum's first time |
-| reboot-in-a-cut-drops-renewal | Renewals that wait are not saved |
-| start-of-all-keeps-slow-time | `BootTime` saves the corrected clock beside the slow time, so a start sees no leap |
 
 ## Changed tests
 

@@ -60,7 +60,7 @@ This took 100 minutes on eight cores, on `f155936a` and then `ae0a5e70` and `0c9
 |---|---|---|
 | The case `full-disk-vote-forgotten`, in 3 of 4 runs: five nodes were **`fresh` without a certified block**. It held in one run on `44783acd` | A seat voted after its data folder had failed, before it had written beside its key | [Fixed in part](bugs/full-disk-vote-forgotten.md#the-window). The rest is unsynced-vote-forgotten |
 | Seeds 4801365 and 4805039: a new, `stale` seat **enforced a block that had been lifted** | It took a closing in parts | fixed |
-| `roster-with-nodes-away`, seed 4803, on `0c9437e7`: a `stale` node **dropped a block for about a second** | It was cut off as a bare quorum completed, and so had no certificate. An accuser was retired meanwhile. At the heal the roster came before the certificate | open, as local-block-flickers |
+| `roster-with-nodes-away`, seed 4803, on `0c9437e7`: a `stale` node **dropped a block for about a second** | It was cut off as a bare quorum completed, and so had no certificate. An accuser was retired meanwhile. At the heal the roster came before the certificate | [local-block-flickers](bugs/local-block-flickers.md), fixed since |
 | Seed 4801583: a `stale` node with an outdated roster blocked on one honest seat and two liars | The liars had 2 of that roster's 7 seats, which is [a limit](../docs/limits.md). The judge allows for only f | the seed still fails the judge |
 
 ### Other failures

@@ -248,6 +248,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [accused-inside-a-deny](accused-inside-a-deny.md)
 - [added-seats-stale-first-start](added-seats-stale-first-start.md)
 - [added-signature-dropped](added-signature-dropped.md)
+- [alive-but-broken](alive-but-broken.md)
 - [allow-after-deleted-file](allow-after-deleted-file.md)
 - [allow-breaks-linked-file](allow-breaks-linked-file.md)
 - [allow-empties-capped-device](allow-empties-capped-device.md)
@@ -487,6 +488,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [limits-evicted](limits-evicted.md)
 - [list-and-bird](list-and-bird.md)
 - [A backup of a running node undid a change of the allowlist](live-backup-loses-allow.md)
+- [local-block-flickers](local-block-flickers.md)
 - [local-forgery: a local read gave a forgery at an acknowledged number](local-forgery.md)
 - [local-frees-early](local-frees-early.md)
 - [local-outlives-clears](local-outlives-clears.md)
@@ -628,9 +630,11 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [readers-stall-the-core, readers-stop-a-pause, readers-stop-a-lift](readers-stall-the-core.md)
 - [ready-but-not-writable](ready-but-not-writable.md)
 - [ready-then-503](ready-then-503.md)
+- [reboot-in-a-cut-drops-renewal](reboot-in-a-cut-drops-renewal.md)
 - [rebuilt-node-drops-allowed](rebuilt-node-drops-allowed.md)
 - [A rebuilt node erased its backup's allows](rebuilt-node-erases-backups-allows.md)
 - [The old machine's backup undid a rebuilt node's allowlist](rebuilt-then-backup-loses-allows.md)
+- [recalled-vote-takes-any-origin](recalled-vote-takes-any-origin.md)
 - [`recover` was taken with nobody in reach](recover-alone-not-refused.md)
 - [`recover` did nothing](recover-does-nothing.md)
 - [A recovered mesh could not end a read](recovered-mesh-reads-503.md)
@@ -731,6 +735,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [six-tabs](six-tabs.md)
 - [slices-miss-syn-flood](slices-miss-syn-flood.md)
 - [slow-catch-up-at-size: a node that had been slow for 15 s stayed stale for most of a minute](slow-catch-up-at-size.md)
+- [slow-clock-leads-a-start](slow-clock-leads-a-start.md)
 - [slow-clock-revives-local](slow-clock-revives-local.md)
 - [slow-final-before-a-fork: the pages before a fork took minutes to turn final](slow-final-before-a-fork.md)
 - [slow-interventions](slow-interventions.md)
@@ -759,6 +764,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [stall-in-repair-ends-writes: a stall of 8 s during repair ended all writes until a restart](stall-in-repair-ends-writes.md)
 - [start-accuses-allowed](start-accuses-allowed.md)
 - [A node that started behind a queue took a time that was seconds behind](start-behind-a-queue.md)
+- [start-of-all-keeps-slow-time](start-of-all-keeps-slow-time.md)
 - [The status failed at a wiped node that had kept a guest's log](status-500-for-unknown-guest.md)
 - [steady-blocks-raise-surge-alert: missing samples passed for quiet ones](steady-blocks-raise-surge-alert.md)
 - [stop-drops-last-verdicts](stop-drops-last-verdicts.md)

@@ -15,5 +15,10 @@ To lift whatever is in the span would be simpler, but brings back [one-accusatio
 
 ## What is left
 
-A block's first claim states no such stamp, since checking it would add a tally to every new block of a surge. So the same lift misses a new block that was first claimed after its date.
-`BlockOriginsTest.aLiftThatOutwaitsTheEvidenceEndsABlockThatWasFirstClaimedAfterItsDate` shows it.
+A block's first claim states the stamp only if it comes 2 s or more after the block began, as in a cut or a long surge (`BlockOriginsTest.aLiftThatOutwaitsTheEvidenceEndsABlockThatWasFirstClaimedAfterItsDate`). The tally that checks the stamp also bears the quorum out, so an endorsement takes one at most.
+So the same lift still misses a block that was claimed sooner, yet after its date. `BlockOriginsTest.andOneThatWasClaimedPromptly` shows it.
+
+| option | why not |
+|---|---|
+| State the stamp in every claim | It passes that test. But each seat then tallies every new block again, and must wait for the verdicts that the maker had, where any quorum of its own does today. Both are on every block's path. Neither was measured |
+| Lift every block that began in the span | It costs nothing, but also ends blocks whose first quorum is older than the span, and nodes of two versions would differ on them |

@@ -2,6 +2,7 @@ package repmesh.core.certification;
 
 import static repmesh.core.host.Timing.NEVER;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -47,6 +48,10 @@ public final class FoundAttacks {
     Found with(long millis, Origin newOrigin, int newWeighing) {
       return new Found(millis, newOrigin, foundMillis, sinceMillis, newWeighing);
     }
+
+    Found newer(@Nullable Found other) {
+      return other != null && other.quorumMillis > quorumMillis ? other : this;
+    }
   }
 
   /** What a tally costs, in looks at a quorum that needs none. */
@@ -75,6 +80,8 @@ public final class FoundAttacks {
 
   private final KeyWalk<Prefix> dueWalk;
   private final KeyWalk<Prefix> queueWalk;
+  private final Every refreshes = new Every(Timing.SPREAD_MILLIS);
+  private final List<KeyWalk<Prefix>> refreshWalks;
 
   /** No quorum that is due is older, or ends sooner. So until then none can have lapsed. */
   private long oldestDueMillis = Long.MAX_VALUE;
@@ -106,17 +113,36 @@ public final class FoundAttacks {
     this.renewals = new CompactMap<>(salt);
     dueWalk = new KeyWalk<>(due);
     queueWalk = new KeyWalk<>(renewals);
+    refreshWalks = List.of(new KeyWalk<>(due), new KeyWalk<>(renewals));
   }
 
   public @Nullable Found of(Prefix prefix) {
     Found found = inEvidence(prefix);
     found = found != null ? found : recalled.dueBlock(prefix);
     found = found != null ? found : inherited.dueBlock(prefix);
-    return found != null ? found : saved.of(prefix);
+    return found != null ? found.newer(saved.of(prefix)) : saved.of(prefix);
   }
 
-  Map<Prefix, Found> due() {
-    return due;
+  List<Map<Prefix, Found>> uncertified() {
+    return List.of(due, renewals);
+  }
+
+  /**
+   * Tallies a few of those again, in turns. Newer verdicts raise no alert while a quorum waits, and
+   * in a cut it waits for longer than a node may run.
+   */
+  void refreshSome() {
+    if (refreshes.isDue(clock.nowMillis())) {
+      refreshWalks.forEach(KeyWalk::ask);
+    }
+    for (KeyWalk<Prefix> walk : refreshWalks) {
+      walk.step(
+          tallies.reviewsPerTick(),
+          prefix -> {
+            refresh(prefix);
+            return 1;
+          });
+    }
   }
 
   /** Each prefix whose lifts have changed must then be {@link #reviewLifts reviewed}. */
@@ -360,8 +386,11 @@ public final class FoundAttacks {
   /** An attack that is certified already is claimed again only to tell of a lift. */
   boolean bearsOut(Finding.Quorum attack, long turnMillis) {
     Prefix prefix = attack.prefix();
+    // The tally that bears out when it was complete also bears out the quorum.
+    boolean isTalliedBelow =
+        tallies.isWithinALife(attack.millis(), attack.origin().renewedMillis());
     if (certified.isNewer(attack)
-        ? !bearsOut(prefix, attack.millis())
+        ? !bearsOut(prefix, attack.millis(), isTalliedBelow)
         : attack.millis() != certified.of(prefix).attackMillis()) {
       return false;
     }
@@ -378,12 +407,22 @@ public final class FoundAttacks {
         || origins.agrees(attack, turnMillis, origins.of(prefix, attack.millis()), isOverdue);
   }
 
+  /** Whether only a note tells of the quorum, and its origin does what the note's does. */
+  boolean agreesWithoutEvidence(Finding.Quorum attack, long turnMillis, Origin noted) {
+    return !bearsOut(attack.prefix(), attack.millis())
+        && origins.agrees(attack, turnMillis, noted, false);
+  }
+
   /** Whether a finding that is not new dates its block otherwise than the certificates do. */
   boolean misdates(Finding.Quorum quorum, long turnMillis) {
     return origins.contradicts(quorum) && !certified.isNew(quorum, turnMillis);
   }
 
   boolean bearsOut(Prefix prefix, long quorumMillis) {
+    return bearsOut(prefix, quorumMillis, false);
+  }
+
+  private boolean bearsOut(Prefix prefix, long quorumMillis, boolean skipsTally) {
     if (isTooLateToEndorse(quorumMillis)
         || isSpent(prefix, quorumMillis)
         || quorumMillis < inherited.millisOf(prefix, Stance.CLEAR)) {
@@ -397,7 +436,7 @@ public final class FoundAttacks {
       return true;
     }
     return !tallies.isOfALaterRoster(prefix, Stance.ATTACK, quorumMillis, Timing.SPREAD_MILLIS)
-        && tallies.bearsOutAttack(prefix, quorumMillis, clock.nowMillis());
+        && (skipsTally || tallies.bearsOutAttack(prefix, quorumMillis, clock.nowMillis()));
   }
 
   /**

@@ -148,7 +148,7 @@ final class OwnFindings {
 
   boolean bearsOut(Finding finding, long turnMillis) {
     return switch (finding) {
-      case Finding.Quorum quorum when recalled.has(quorum) -> true;
+      case Finding.Quorum quorum when isRecalled(quorum, turnMillis) -> true;
       case Finding.Quorum quorum ->
           (quorum.millis() <= inherited.millisOf(quorum.prefix(), quorum.stance())
                   && !quorum.origin().isStated())
@@ -165,6 +165,15 @@ final class OwnFindings {
       case Finding.WaitingLift(Prefix prefix, long millis) -> lifts.bearsOutWait(prefix, millis);
       case Finding.Unknown() -> false;
     };
+  }
+
+  /** A note bears out no other origin than its own, unless the evidence is lost. */
+  private boolean isRecalled(Finding.Quorum quorum, long turnMillis) {
+    Origin own = recalled.originOf(quorum);
+    return own != null
+        && (quorum.stance() == Stance.CLEAR
+            || own.equals(quorum.origin())
+            || attacks.agreesWithoutEvidence(quorum, turnMillis, own));
   }
 
   /** Since when a block or a lift has waited for its certificate, or {@link Long#MAX_VALUE}. */

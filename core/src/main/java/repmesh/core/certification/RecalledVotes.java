@@ -61,9 +61,10 @@ final class RecalledVotes {
     return attacks.isEmpty() && clears.isEmpty();
   }
 
-  boolean has(Finding.Quorum quorum) {
+  /** The origin for which it vouched with that quorum or a newer one, or null. */
+  @Nullable Origin originOf(Finding.Quorum quorum) {
     Finding.Quorum own = of(quorum.stance()).get(quorum.prefix());
-    return own != null && quorum.millis() <= own.millis();
+    return own != null && quorum.millis() <= own.millis() ? own.origin() : null;
   }
 
   FoundAttacks.@Nullable Found dueBlock(Prefix prefix) {

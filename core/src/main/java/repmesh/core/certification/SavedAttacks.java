@@ -2,6 +2,7 @@ package repmesh.core.certification;
 
 import static repmesh.core.host.Timing.NEVER;
 
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -14,9 +15,9 @@ import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
 
 /**
- * The attack quorums that this node had found while it was cut off, before its start. After a
- * reboot in the cut it may not learn the time, and so cannot tally them again. It enforces them
- * until it has found them again, is current, or has other weights. No claim, vote or watermark
+ * The attack quorums and renewals that this node had found while it was cut off, before its start.
+ * After a reboot in the cut it may not learn the time, and so cannot tally them again. It enforces
+ * them until it has found them again, is current, or has other weights. No claim, vote or watermark
  * rests on them.
  */
 final class SavedAttacks {
@@ -34,7 +35,7 @@ final class SavedAttacks {
     file.load(in -> {
       Prefix prefix = Prefix.read(in);
       var origin = new Origin(in.number(), in.number());
-      attacks.put(prefix, new Found(in.number(), origin, in.number(), NEVER, 0));
+      attacks.merge(prefix, new Found(in.number(), origin, in.number(), NEVER, 0), Found::newer);
       changed.accept(prefix);
     });
   }
@@ -57,18 +58,19 @@ final class SavedAttacks {
     }
   }
 
-  void saveIfDue(long uptimeMillis, Map<Prefix, Found> due) {
-    file.saveIfDue(uptimeMillis, () -> toSave(due));
+  void saveIfDue(long uptimeMillis, List<Map<Prefix, Found>> found) {
+    file.saveIfDue(uptimeMillis, () -> toSave(found));
   }
 
   /** Saves these, and those of earlier runs that it still holds. */
-  void save(Map<Prefix, Found> due) {
-    file.save(toSave(due));
+  void save(List<Map<Prefix, Found>> found) {
+    file.save(toSave(found));
   }
 
-  private Stream<Consumer<ByteWriter>> toSave(Map<Prefix, Found> due) {
-    var earlier = attacks.entrySet().stream().filter(it -> !due.containsKey(it.getKey()));
-    return Stream.concat(earlier, due.entrySet().stream())
+  private Stream<Consumer<ByteWriter>> toSave(List<Map<Prefix, Found>> found) {
+    return found.stream()
+        .map(it -> it.entrySet().stream())
+        .reduce(attacks.entrySet().stream(), Stream::concat)
         .map(it -> out -> write(out, it.getKey(), it.getValue()));
   }
 

@@ -114,6 +114,10 @@ final class Tallies {
         : evidence.attackMillisBetween(prefix, quorumMillis, endMillis, weights(), bar) != NEVER;
   }
 
+  boolean isWithinALife(long fromMillis, long millis) {
+    return millis != NEVER && millis < fromMillis + rules.lifeMillis();
+  }
+
   long clearWithoutLiarsMillis(Prefix prefix) {
     return evidence.quorumMillis(prefix, Stance.CLEAR, weights(), weights().withoutLiarsBar());
   }

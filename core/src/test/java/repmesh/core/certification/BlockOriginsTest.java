@@ -97,11 +97,76 @@ class BlockOriginsTest {
   }
 
   @Test
-  @KnownBug("drafted-lift-misses-uncertified-blocks")
+  void norCanOneForWhichTheSeatsVouchedBeforeAllLostPower() {
+    long beganMillis = accuse();
+    story.await(Story::blocks);
+    loseHonestClaims();
+    long quorumMillis = story.mesh.nowMillis();
+    accuseFrom(0);
+    SignedChange lift = liftSince(quorumMillis);
+    story.mesh.run(1_000);
+    accuseFrom(1);
+    story.mesh.run(3_000);
+    vouchAndLosePower(quorumMillis, new Origin(beganMillis, NEVER, story.mesh.nowMillis()));
+
+    claim(quorumMillis, new Origin(beganMillis, NEVER, quorumMillis));
+    story.mesh.run(2_000);
+    story.mesh.filter((_, _, _) -> true);
+    story.awaitReady();
+    operators.publish(lift);
+
+    story.always(4_000, Story::blocks);
+  }
+
+  @Test
+  void norCanSuchABlockBeDatedInThePause() {
+    loseHonestClaims();
+    long quorumMillis = accuse();
+    story.await(Story::awaitsCertificate);
+    long beganMillis = story.mesh.nowMillis();
+    story.mesh.run(500);
+    pause();
+    vouchAndLosePower(quorumMillis, new Origin(beganMillis, NEVER));
+
+    claim(quorumMillis, new Origin(story.mesh.nowMillis(), NEVER));
+    story.mesh.run(2_000);
+    story.mesh.filter((_, _, _) -> true);
+    story.awaitReady();
+
+    story.always(4_000, Story::blocks);
+  }
+
+  @Test
+  void aFirstClaimCannotSayThatItWasCompleteBeforeALift() {
+    loseHonestClaims();
+    accuseFrom(2);
+    long quorumMillis = story.mesh.nowMillis();
+    accuseFrom(0);
+    SignedChange lift = liftSince(quorumMillis);
+    story.mesh.run(500);
+    accuseFrom(1);
+    story.await(Story::awaitsCertificate);
+    claim(quorumMillis, new Origin(quorumMillis, NEVER, quorumMillis));
+    story.mesh.run(2_000);
+    operators.publish(lift);
+    assertStaysThenCertified(State.LOCAL, State.BLOCK);
+  }
+
+  @Test
   void aLiftThatOutwaitsTheEvidenceEndsABlockThatWasFirstClaimedAfterItsDate() {
+    assertThatALateLiftEndsABlockThatWasLocalFor(3_000);
+  }
+
+  @Test
+  @KnownBug("drafted-lift-misses-uncertified-blocks")
+  void andOneThatWasClaimedPromptly() {
+    assertThatALateLiftEndsABlockThatWasLocalFor(1_000);
+  }
+
+  private void assertThatALateLiftEndsABlockThatWasLocalFor(long millis) {
     loseHonestClaims();
     SignedChange lift = liftSince(accuse());
-    story.mesh.run(1_000);
+    story.mesh.run(millis);
     story.mesh.filter((_, _, _) -> true);
     story.await(Story::blocks);
     story.mesh.run(story.mesh.rules().memoryMillis() + 120_000);
@@ -184,6 +249,17 @@ class BlockOriginsTest {
   private void accuseFrom(int seat) {
     story.mesh.node(seat).post(null, new Entry(Kind.ATTACK, TARGET, Category.SCAN, 79));
     story.mesh.run(200);
+  }
+
+  /** No seat hears another's vote. Afterwards the liar is the first to get a claim through. */
+  private void vouchAndLosePower(long quorumMillis, Origin origin) {
+    liar.awaitTurn();
+    story.mesh.filter((_, _, _) -> false);
+    claim(quorumMillis, origin);
+    story.mesh.run(500);
+    story.restartAll(0);
+    loseHonestClaims();
+    story.await(node -> node.core().hasWholeEvidence());
   }
 
   private void certifyWithNoOrigin(long quorumMillis) {

@@ -87,10 +87,14 @@ record Liar(TestMesh mesh, int seat) {
 
   Claim claimInTurn(
       IntPredicate to, long floorMillis, List<ClaimRef> parents, Finding... findings) {
-    mesh.await(300_000, () -> TurnOrder.first(1, roster(), turnMillis()).contains(seat));
+    awaitTurn();
     Claim claim = Claim.of(seat, turnMillis(), floorMillis, parents, List.of(findings));
     send(to, sign(claim));
     return claim;
+  }
+
+  void awaitTurn() {
+    mesh.await(300_000, () -> TurnOrder.first(1, roster(), turnMillis()).contains(seat));
   }
 
   ClaimMessage.SignedClaim sign(Claim claim) {

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
 
 /** An accuser loses its weight while only a part of the mesh has its block. */
 class LostAccusersTest {
@@ -34,6 +35,47 @@ class LostAccusersTest {
 
     assertThat(story.mesh.nodes().subList(6, 13)).allMatch(node -> Story.lists(node) != isRetired);
     assertThat(story.unblocked()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatMissedTheCertificateKeepsTheBlockIfTheRosterComesFirst(boolean isRetired) {
+    var story = new Story(7, 1);
+    story.mesh.filter((_, _, frame) -> !MessageType.of(frame).name().contains("CLAIM"));
+    story.say(Kind.ATTACK, TARGET, 0, 2);
+    story.mesh.await(2_000, () -> Story.awaitsCertificate(story.mesh.node(6)));
+    story.mesh.cut(seat -> seat == 6);
+    story.mesh.filter((_, _, _) -> true);
+    story.mesh.await(10_000, () -> Story.blocks(story.mesh.node(0)));
+    if (isRetired) {
+      story.mesh.node(1).kill();
+      story.publish(story.mesh.founders().roster().retire("sensor-1"));
+    }
+    story.mesh.run(20_000);
+
+    story.mesh.filter(
+        (_, to, frame) -> to != 6 || MessageType.of(frame).name().contains("MEMBERSHIP"));
+    story.mesh.heal();
+    story.await(node -> node.core().roster().roster().version() == (isRetired ? 2 : 1));
+    story.mesh.run(1_000);
+    story.mesh.filter((_, _, _) -> true);
+
+    story.await(node -> Story.isFresh(node) && Story.blocks(node));
+    assertThat(story.unlisted()).isEmpty();
+  }
+
+  @Test
+  void aRetirementWithinACutEndsItsLocalBlocksInTime() {
+    var story = new Story(7, 1);
+    story.mesh.cut(seat -> seat < 3);
+    story.mesh.run(15_000);
+    story.say(Kind.ATTACK, TARGET, 1, 3);
+    story.mesh.await(2_000, () -> Story.awaitsCertificate(story.mesh.node(0)));
+
+    story.mesh.node(1).kill();
+    story.publish(story.mesh.founders().roster().retire("sensor-1"));
+
+    story.await(node -> !Story.lists(node));
   }
 
   /** Its side has got the same messages as if the roster were published after the block. */

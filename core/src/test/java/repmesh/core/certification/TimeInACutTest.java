@@ -12,6 +12,7 @@ import repmesh.core.decision.state.State;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
 
@@ -72,6 +73,32 @@ class TimeInACutTest {
 
     story.awaitReady();
     story.await(Story::blocks);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"local", "certified", "vouched for"})
+  void andKeepsWhatItsSideHasRenewed(String block) {
+    var brief = new Story(7, 1, new Rules(0.21, 100_000, 70_000));
+    List<TestNode> side = brief.mesh.nodes().subList(0, 3);
+    switch (block) {
+      case "local" -> brief.mesh.cut(seat -> seat < 3);
+      case "vouched for" -> brief.mesh.filter((from, _, _) -> from < 3);
+      default -> {}
+    }
+    long firstMillis = brief.mesh.nowMillis();
+    brief.say(Kind.ATTACK, TARGET, 0, 2);
+    brief.mesh.run(3_000);
+    brief.mesh.nodes().subList(3, 7).forEach(TestNode::kill);
+    brief.mesh.run(30_000);
+    brief.say(Kind.ATTACK, TARGET, 0, 2);
+    brief.mesh.run(Timing.PROMISE_MILLIS);
+
+    side.subList(1, 3).forEach(TestNode::cutPower);
+    side.subList(1, 3).forEach(TestNode::start);
+
+    brief.mesh.run(firstMillis + 165_000 - brief.mesh.nowMillis());
+    brief.always(35_000, Story::lists);
+    brief.await(node -> !Story.lists(node));
   }
 
   @Test
@@ -202,6 +229,21 @@ class TimeInACutTest {
     story.mesh.run(1_000);
 
     assertThat(node.stateOf(TARGET)).isEqualTo(State.BLOCK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, NONE", "3, BLOCK"})
+  void soDoTheRightClocksOfMoreSeatsThanCanBeLiars(int seats, State state) {
+    story.block(1, 3);
+    story.mesh.run(3_000);
+    List<TestNode> side = cutOff(seats);
+    side.forEach(TestNode::cutPower);
+    side.getFirst().stepClock(2 * HOUR);
+
+    side.forEach(TestNode::start);
+    story.mesh.run(15_000);
+
+    assertThat(side.getFirst().stateOf(TARGET)).isEqualTo(state);
   }
 
   private static void stop(TestNode node, boolean reboots) {
