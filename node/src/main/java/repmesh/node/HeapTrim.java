@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Keeps the heap near what is in use. A collector goes by shares of the heap, so it either leaves
@@ -62,16 +63,18 @@ public final class HeapTrim {
     long usualPercent = Long.parseLong(options.getVMOption(LEAST_FREE).getValue());
     long rangePercent = Long.parseLong(options.getVMOption(MOST_FREE).getValue()) - usualPercent;
     long leastBytes = 0;
+    double patience = drawPatience();
     for (int looks = LOOKS_BETWEEN_WALKS; ; looks++) {
       long usedBytes = old.getUsage().getUsed();
       // G1 frees what it found over the next few pauses.
       leastBytes = Math.min(leastBytes, usedBytes);
       long garbageBytes =
-          looks < LOOKS_BETWEEN_WALKS
+          looks < patience * LOOKS_BETWEEN_WALKS
               ? MOST_GARBAGE_BYTES
               : Math.clamp(leastBytes / GARBAGE_ONE_IN, GARBAGE_BYTES, MOST_GARBAGE_BYTES);
-      if (usedBytes > leastBytes + garbageBytes) {
+      if (usedBytes > leastBytes + patience * garbageBytes) {
         looks = 0;
+        patience = drawPatience();
         long percent = Math.ceilDiv(100 * MOST_FREE_BYTES, usedBytes + MOST_FREE_BYTES);
         percent = Math.min(percent, usualPercent);
         // The least may never be over the most.
@@ -84,5 +87,10 @@ public final class HeapTrim {
       }
       Thread.sleep(LOOK);
     }
+  }
+
+  /** The heaps of all nodes fill alike, so they would else all pause at the same moments. */
+  private static double drawPatience() {
+    return ThreadLocalRandom.current().nextDouble(0.6, 1.2);
   }
 }
