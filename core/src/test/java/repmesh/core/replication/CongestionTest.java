@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.decision.state.State;
+import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.testing.Attacks;
 import repmesh.core.testing.TestMesh;
@@ -44,6 +45,21 @@ class CongestionTest {
     mesh.nodes().forEach(node -> node.checkEachSecond(Double.POSITIVE_INFINITY));
     post(30_000);
     assertThat(mesh.nodes()).allMatch(node -> gapAt(node) == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void theGapOfAShortStallIsSoonOver(long seed) {
+    mesh = TestMesh.ready(16, seed);
+    post(5_000);
+    mesh.nodes().forEach(node -> node.takeForEachFrame(12));
+    post(2_000);
+    mesh.nodes().forEach(node -> node.takeForEachFrame(0));
+    post(1_500);
+    assertThat(mesh.nodes()).allMatch(node -> gapAt(node) >= 1_250);
+
+    post(3_000);
+    assertThat(mesh.nodes()).allMatch(node -> gapAt(node) < Timing.USUAL_PAGE_MILLIS);
   }
 
   @Test
