@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -54,6 +55,10 @@ final class SavedVotes {
   private final BitSet slots = new BitSet();
 
   private long term;
+  private LongSupplier nextVoteInMillis = () -> 0;
+
+  /** What the slower folder's syncs have lately taken. */
+  private long syncMillis;
 
   SavedVotes(
       Machine machine,
@@ -66,6 +71,11 @@ final class SavedVotes {
     this.history = history;
     this.certified = certified;
     this.replica = replica;
+  }
+
+  /** A vote is not needed before the page or heartbeat that carries it, so until then claims share a sync. */
+  void syncAheadOf(LongSupplier voteInMillis) {
+    nextVoteInMillis = voteInMillis;
   }
 
   /** Comes after the saved history. Of an earlier term, the closing has all that was certified. */
@@ -138,8 +148,17 @@ final class SavedVotes {
       note.pagesSynced = asked;
       return;
     }
-    dataDisk.sync(() -> note.pagesSynced = asked);
-    keyDisk.sync(() -> note.noteSynced = asked);
+    sync(dataDisk, () -> note.pagesSynced = asked);
+    sync(keyDisk, () -> note.noteSynced = asked);
+  }
+
+  private void sync(Disk disk, Runnable done) {
+    long spareMillis = Math.max(0, nextVoteInMillis.getAsLong() - syncMillis - Disk.SOON_MILLIS);
+    long beginMillis = clock.uptimeMillis() + spareMillis;
+    disk.syncWithin(spareMillis, () -> {
+      syncMillis = Math.max(clock.uptimeMillis() - beginMillis, syncMillis * 15 / 16);
+      done.run();
+    });
   }
 
   private void add(Note note, Finding finding) {
