@@ -132,6 +132,7 @@ Folders:
 - [How many pages a mesh signs](pages-a-second.md): *partly replaced by [claims-in-flight](claims-in-flight.md) and [congestion](congestion.md)*
 - [Making one node keep up with 3,000 seats](three-thousand-seats.md)
 - [Many nodes on few cores](small-nodes.md)
+- [No chore at all nodes at once](chores.md)
 - [Pauses, and the choice of collector](pauses.md)
 - [Starting a hundred JVMs on one machine](node-start.md): *partly replaced by [cost-of-a-page](cost-of-a-page.md)*
 - [The fixed cost of a node](fixed-cost.md)

@@ -73,7 +73,10 @@ final class SavedVotes {
     this.replica = replica;
   }
 
-  /** A vote is not needed before the page or heartbeat that carries it, so until then claims share a sync. */
+  /**
+   * A vote is not needed before the page or heartbeat that carries it, so until then claims share a
+   * sync.
+   */
   void syncAheadOf(LongSupplier voteInMillis) {
     nextVoteInMillis = voteInMillis;
   }
@@ -155,10 +158,12 @@ final class SavedVotes {
   private void sync(Disk disk, Runnable done) {
     long spareMillis = Math.max(0, nextVoteInMillis.getAsLong() - syncMillis - Disk.SOON_MILLIS);
     long beginMillis = clock.uptimeMillis() + spareMillis;
-    disk.syncWithin(spareMillis, () -> {
-      syncMillis = Math.max(clock.uptimeMillis() - beginMillis, syncMillis * 15 / 16);
-      done.run();
-    });
+    disk.syncWithin(
+        spareMillis,
+        () -> {
+          syncMillis = Math.max(clock.uptimeMillis() - beginMillis, syncMillis * 15 / 16);
+          done.run();
+        });
   }
 
   private void add(Note note, Finding finding) {
