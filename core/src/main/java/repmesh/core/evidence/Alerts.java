@@ -4,11 +4,15 @@ import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.BitSet;
+import repmesh.core.host.Timing;
 
 /**
  * Decides when a record is tallied. A tally leaves it a <b>slack</b>: how much support must be
  * added before it can have news. Each verdict takes from that the most that it could add. A watched
  * record also has a timer, and a <b>margin</b> by which weights may fall before then.
+ *
+ * <p>The life that came nearest to a quorum may be over, so that new verdicts cannot add to it. It
+ * then has a <b>late slack</b> of its own, from which only late verdicts and weights take.
  *
  * <p>A record is <b>heavy</b> if its confidences would make a quorum at full weight. Only those few
  * are looked at for one when weights rise.
@@ -26,7 +30,10 @@ final class Alerts {
   /** The low bits of the time of the timer, if it is {@link #TIMED}. */
   private static final int TIMER = SLACK + 1;
 
-  /** A token bucket: the low bits of the period until which its prompt tallies are spent. */
+  /**
+   * A token bucket: the low bits of the period until which its prompt tallies are spent. The upper
+   * half is the late slack, or 0 if there is none.
+   */
   private static final int SPENT_UNTIL = TIMER + 1;
 
   private static final int ALERT_AFTER = SPENT_UNTIL + 1;
@@ -40,8 +47,11 @@ final class Alerts {
   /** Slack is in units of so much of a tally, to fit an int. */
   private static final int UNIT = 256;
 
-  /** A hundredth of a vote, to fit a char. */
-  private static final int MARGIN_UNIT = Weights.FULL;
+  /** A hundredth of a vote, so that a margin or a late slack fits a char. */
+  private static final int COARSE_UNIT = Weights.FULL;
+
+  /** A verdict that is older when it is filed is late. */
+  private static final long LATE_MILLIS = Timing.PROMISE_MILLIS / 2;
 
   private static final long PROMPT_TALLY_EVERY_MILLIS = 8_192;
   private static final int PROMPT_TALLY_BURST = 12;
@@ -77,6 +87,7 @@ final class Alerts {
 
   private Weights weights;
   private long nowMillis = NEVER;
+  private long lateBeforeMillis = NEVER;
   private long deferredBudget;
   private long work;
   private int watches;
@@ -130,15 +141,20 @@ final class Alerts {
     long slack = weights.leastBar() - confidence * Weights.FULL;
     records.putLong(record, ALERT_AFTER, NEVER);
     records.putInt(record, SLACK, units(slack));
+    setUpperHalf(record, SPENT_UNTIL, 0);
   }
 
   /** The record is at that place. This is the hottest path, and mostly finds nothing to do. */
-  void filed(int record, int[] slab, int at, int support) {
+  void filed(int record, int[] slab, int at, int support, long stampMillis) {
+    if (stampMillis < lateBeforeMillis) {
+      takeLateSlack(record, support);
+    }
     int left = Math.max(0, slab[at + SLACK] - (support + UNIT - 1) / UNIT);
     slab[at + SLACK] = left;
     long most = (long) slab[at + SortedVerdicts.CONFIDENCE] * Weights.FULL;
     boolean isNewlyHeavy = (slab[at + FLAGS] & HEAVY) == 0 && most >= weights.findBar();
     if ((left == 0 || isNewlyHeavy) && (becomesHeavy(record) || mayBeNews(record))) {
+      slab[at + SLACK] = 0;
       request(record);
     }
   }
@@ -153,6 +169,7 @@ final class Alerts {
 
   void alertAfter(int record, long quorumMillis) {
     records.putLong(record, ALERT_AFTER, Math.max(quorumMillis, NEVER));
+    records.putInt(record, SLACK, 0);
     request(record);
   }
 
@@ -160,12 +177,11 @@ final class Alerts {
   void reweighed(int record, long risen, long fall, EvidenceStore.Listener listener) {
     boolean isDue =
         (risen == Weights.ANY_TALLY || (risen > 0 && !has(record, HEAVY)))
-            && takeSlack(record, units(risen))
+            && takeSlack(record, risen)
             && mayBeNews(record);
     if (fall > 0 && has(record, TIMED)) {
-      long margin =
-          (records.getInt(record, FLAGS) >>> Character.SIZE) - Math.ceilDiv(fall, MARGIN_UNIT);
-      setMargin(record, margin);
+      long margin = upperHalf(record, FLAGS) - Math.ceilDiv(fall, COARSE_UNIT);
+      setUpperHalf(record, FLAGS, margin);
       if (margin < 0) {
         set(record, TIMED, false);
         isDue = true;
@@ -182,6 +198,7 @@ final class Alerts {
     deferredBudget =
         Math.min(deferredBudget + gained, DEFERRED_BURST_MILLIS * DEFERRED_WORK_PER_MILLI);
     nowMillis = nextMillis;
+    lateBeforeMillis = Math.max(lateBeforeMillis, nowMillis - LATE_MILLIS);
   }
 
   /** Tallies until {@link #work} has come so far, and tells whether more is due now. */
@@ -219,7 +236,7 @@ final class Alerts {
         riseMillis = Long.MAX_VALUE;
       } else if (!records.exists(record) || !has(record, HEAVY)) {
         heavy.clear(record);
-      } else if (takeSlack(record, units(rise)) && mayBeNews(record)) {
+      } else if (takeSlack(record, rise) && mayBeNews(record)) {
         review(record, listener);
       }
     }
@@ -265,10 +282,22 @@ final class Alerts {
   }
 
   /** Tells whether it is all gone. */
-  private boolean takeSlack(int record, int units) {
-    int left = Math.max(0, records.getInt(record, SLACK) - units);
+  private boolean takeSlack(int record, long risen) {
+    takeLateSlack(record, risen);
+    int left = Math.max(0, records.getInt(record, SLACK) - units(risen));
     records.putInt(record, SLACK, left);
     return left == 0;
+  }
+
+  /** When it is all gone, so is the slack. */
+  private void takeLateSlack(int record, long amount) {
+    if (upperHalf(record, SPENT_UNTIL) > 0) {
+      long left = upperHalf(record, SPENT_UNTIL) - Math.ceilDiv(amount, COARSE_UNIT);
+      setUpperHalf(record, SPENT_UNTIL, left);
+      if (left <= 0) {
+        records.putInt(record, SLACK, 0);
+      }
+    }
   }
 
   private void request(int record) {
@@ -277,9 +306,11 @@ final class Alerts {
     }
     set(record, QUEUED, true);
     int period = (int) (nowMillis / PROMPT_TALLY_EVERY_MILLIS);
-    int spent = Math.max(0, records.getInt(record, SPENT_UNTIL) - period);
+    int bucket = records.getInt(record, SPENT_UNTIL);
+    int ahead = (char) (bucket - period);
+    int spent = (char) bucket != 0 && ahead <= PROMPT_TALLY_BURST ? ahead : 0;
     if (spent < PROMPT_TALLY_BURST) {
-      records.putInt(record, SPENT_UNTIL, period + spent + 1);
+      records.putInt(record, SPENT_UNTIL, bucket + (char) (period + spent + 1) - (char) bucket);
       prompt.add(record, nowMillis);
     } else {
       deferred.add(record, nowMillis);
@@ -299,6 +330,7 @@ final class Alerts {
     boolean wasWatched = has(record, WATCHED);
     long slack = Long.MAX_VALUE;
     long most = mostOf(record);
+    long slackLeft = has(record, HEAVY) ? (long) records.getInt(record, SLACK) * UNIT : 0;
     // Its slack is set anew here, so no pass over the other records need have seen it.
     set(record, HEAVY, false);
     boolean isHeavy = becomesHeavy(record);
@@ -313,15 +345,19 @@ final class Alerts {
     }
     long afterMillis = records.getLong(record, ALERT_AFTER);
     long quorumMillis = NEVER;
-    if (isHeavy && afterMillis != OFF) {
-      long bar = weights.findBar();
-      Tally.Quorum quorum =
-          most < bar / 2
-              ? new Tally.Quorum(NEVER, most)
-              : tally.quorum(record, afterMillis + 1, weights, bar);
+    long bar = weights.findBar();
+    if (!isHeavy || afterMillis == OFF || most < bar / 2) {
+      slack = isHeavy && afterMillis != OFF ? Math.min(slack, bar - most) : slack;
+      setUpperHalf(record, SPENT_UNTIL, 0);
+    } else if (slackLeft > 0) {
+      // Only its watch was due.
+      slack = Math.min(slack, slackLeft);
+    } else {
+      setUpperHalf(record, SPENT_UNTIL, 0);
+      Tally.Quorum quorum = tally.quorum(record, afterMillis + 1, weights, bar);
       quorumMillis = quorum.millis();
       if (quorumMillis == NEVER) {
-        slack = Math.min(slack, bar - quorum.peak());
+        slack = Math.min(slack, slackBelow(bar, quorum.peak(), record));
       } else {
         records.putLong(record, ALERT_AFTER, OFF);
       }
@@ -336,6 +372,15 @@ final class Alerts {
     }
   }
 
+  /** After a tally that found no quorum. It sets the late slack, and returns the other. */
+  private long slackBelow(long bar, long peak, int record) {
+    long recentPeak = tally.mostWith(lateBeforeMillis, weights);
+    if (recentPeak < peak) {
+      setUpperHalf(record, SPENT_UNTIL, Math.max(1, (bar - peak) / COARSE_UNIT));
+    }
+    return bar - Math.min(peak, recentPeak);
+  }
+
   /** Returns how much must be added for a watch to begin. */
   private long reviewWatch(int record, Tally.Live live) {
     long bar = weights.watchBar();
@@ -346,7 +391,7 @@ final class Alerts {
     long dueMillis =
         Math.min(live.sitesUntilMillis(), tally.lastsUntilMillis(bar + margin, nowMillis));
     set(record, WATCHED | TIMED, true);
-    setMargin(record, margin / MARGIN_UNIT);
+    setUpperHalf(record, FLAGS, margin / COARSE_UNIT);
     // A time to come that is still in the record is still in the queue.
     if (records.getInt(record, TIMER) != (int) dueMillis || (int) dueMillis == 0) {
       records.putInt(record, TIMER, (int) dueMillis);
@@ -355,9 +400,13 @@ final class Alerts {
     return Long.MAX_VALUE;
   }
 
-  private void setMargin(int record, long margin) {
-    int units = Math.clamp(margin, 0, Character.MAX_VALUE);
-    records.putInt(record, FLAGS, units << Character.SIZE | (char) records.getInt(record, FLAGS));
+  private int upperHalf(int record, int at) {
+    return records.getInt(record, at) >>> Character.SIZE;
+  }
+
+  private void setUpperHalf(int record, int at, long value) {
+    int units = Math.clamp(value, 0, Character.MAX_VALUE);
+    records.putInt(record, at, units << Character.SIZE | (char) records.getInt(record, at));
   }
 
   private boolean has(int record, int anyOf) {

@@ -9,7 +9,7 @@ import java.util.Arrays;
 /** Adds up the verdicts of one key at a time. A reporter counts once, at its highest confidence. */
 final class Tally {
   private static final int NOBODY = -1;
-  private static final int AGE_BUCKETS = 32;
+  private static final int AGE_BUCKETS = 128;
 
   /**
    * @param millis the quorum's time, or NEVER
@@ -79,6 +79,22 @@ final class Tally {
     }
     verdicts.sortNewestFirst();
     return slide(0, 1, weights, bar);
+  }
+
+  /**
+   * After {@link #quorum} has found none: no life that a verdict from that time on can join comes
+   * to more than this.
+   */
+  long mostWith(long millis, Weights weights) {
+    close();
+    long total = 0;
+    for (int i = 0, from = 0; i <= verdicts.size(); i++) {
+      if (i == verdicts.size() || verdicts.stampMillis(i) <= millis - lifeMillis) {
+        total += count(from, i, weights);
+        from = i + 1;
+      }
+    }
+    return total;
   }
 
   /** Whether there is such a quorum. It mostly takes no sorting. */

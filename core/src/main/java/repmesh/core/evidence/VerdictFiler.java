@@ -133,7 +133,7 @@ final class VerdictFiler {
       int shard = PrefixTable.shardOf(hashes[i]);
       int entry = verdicts.add(shard, record, slab, at, packed[i], stamps[i]);
       if (supports[i] > 0) {
-        alerts.filed(record, slab, at, supports[i]);
+        alerts.filed(record, slab, at, supports[i], stamps[i]);
       }
       if (entry % TAIL_CHECKED_EVERY == 0) {
         sealer.sealIfLong(shard);
