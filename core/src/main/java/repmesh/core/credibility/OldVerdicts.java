@@ -261,6 +261,9 @@ final class OldVerdicts {
    * read.
    */
   private int read(Prefix prefix, long tipMillis, long nowMillis) {
+    if (!byPrefix.containsKey(prefix) && evidence.floorMillis(prefix) >= tipMillis - SHIFT_MILLIS) {
+      return 0;
+    }
     var verdicts = new LongArrayList();
     on(prefix).stream()
         .filter(it -> it.stampMillis >= evidence.horizonMillis() - SHIFT_MILLIS)

@@ -123,7 +123,17 @@ final class PageTable {
     return chunks[verdict >>> (VerdictBuffer.CONFIDENCE_BITS + CHUNK_BITS)].ceilingMillis;
   }
 
-  /** The same for the older half of the pages. */
+  /** No verdict that came with this one or after it is older. */
+  long floorMillisOf(int verdict) {
+    long oldestMillis = Long.MAX_VALUE;
+    long page = first + (((verdict >>> VerdictBuffer.CONFIDENCE_BITS) - (int) first) & ID_MASK);
+    for (; page < next; page = (page | CHUNK_MASK) + 1) {
+      oldestMillis = Math.min(oldestMillis, chunks[chunkOf(page)].oldestMillis);
+    }
+    return oldestMillis;
+  }
+
+  /** No page of the older half is newer. */
   long middleMillis() {
     return chunks[chunkOf(first + size() / 2)].ceilingMillis;
   }

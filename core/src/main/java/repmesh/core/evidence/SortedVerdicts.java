@@ -176,6 +176,18 @@ final class SortedVerdicts {
     return shardOf(hash).find(PrefixTable.orderOf(hash, tag), low) >= 0;
   }
 
+  /** No verdict of the key is older. The record may be NONE. */
+  long floorMillis(int record, long hash, long low, int tag) {
+    Shard shard = shardOf(hash);
+    int key = shard.find(PrefixTable.orderOf(hash, tag), low);
+    if (key >= 0) {
+      return pages.floorMillisOf(shard.get(shard.start(key)));
+    }
+    return record == NONE || inTail(record) == 0
+        ? Long.MAX_VALUE
+        : pages.floorMillisOf(tails.first(PrefixTable.shardOf(hash)));
+  }
+
   /** Tells a new record what the run has of its key. */
   void adopt(int record, long hash, long low, int tag) {
     Shard shard = shardOf(hash);

@@ -215,6 +215,10 @@ class EvidenceStoreTest {
       long liveFrom = Math.max(packed.horizonMillis(), now - LIFE_MILLIS);
       assertThat(highestInLife(visitor -> store.forEachVerdict(prefix, visitor), liveFrom))
           .isEqualTo(highestInLife(visitor -> lists.forEachVerdict(prefix, visitor), liveFrom));
+      long floorMillis = packed.floorMillis(prefix);
+      packed.forEachKeptVerdict(
+          prefix,
+          (_, _, _, stampMillis) -> assertThat(stampMillis).isGreaterThanOrEqualTo(floorMillis));
       assertThat(packed.support(prefix, now)).isEqualTo(plain.support(prefix, now));
       long bar = 1 + random.nextLong(2 * weights.findBar());
       for (Stance stance : Stance.values()) {
@@ -283,6 +287,50 @@ class EvidenceStoreTest {
     settle(store, now + Alerts.MOST_DEFERRED_MILLIS, heard);
     assertThat(heard.quorums).hasSize(1 + page.size());
     assertThat(store.owedSinceMillis()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  /** Of 1,000 seats, 209 accused it over a life ago, which is one vote short. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLifeThatIsOverIsTalliedAgainOnlyForALateVerdictOrAWeight(boolean byWeight) {
+    int[] byKey = full(1_000);
+    byKey[209] = 1;
+    var store =
+        new EvidenceStore(RULES, new Weights(roster(1_000), RULES.threshold(), byKey), new Salt(1));
+    List<Entry> page = accusations(0, 1);
+    IntStream.range(0, 210).forEach(seat -> store.file(seat, START_MILLIS, page));
+    long now = START_MILLIS + LIFE_MILLIS + 20_000;
+    settle(store, now, heard);
+    long workBefore = store.work();
+    for (int seat = 300; seat < 400; seat++) {
+      store.file(seat, now, page);
+      now += 10_000 / 100;
+      settle(store, now, heard);
+    }
+    assertThat(store.work() - workBefore).isLessThan(1_000);
+    assertThat(heard.quorums).isEmpty();
+
+    if (byWeight) {
+      store.weigh(weights(1_000));
+    } else {
+      store.file(999, START_MILLIS, page);
+    }
+    settle(store, now, heard);
+    assertThat(heard.quorums).containsExactly(prefix(0) + " ATTACK " + START_MILLIS);
+  }
+
+  @Test
+  void theEndOfAWatchTalliesNoQuorumAgain() {
+    var store = new EvidenceStore(RULES, weights(1_000), new Salt(1));
+    IntStream.range(0, 300)
+        .forEach(seat -> store.file(seat % 200, START_MILLIS + seat, accusations(0, 1)));
+    settle(store, START_MILLIS + 300, heard);
+    long workBefore = store.work();
+
+    settle(store, START_MILLIS + 300 + LIFE_MILLIS, heard);
+
+    assertThat(heard.watched).isEmpty();
+    assertThat(store.work() - workBefore).isLessThan(500);
   }
 
   @Test
