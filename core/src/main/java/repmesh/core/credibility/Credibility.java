@@ -110,7 +110,7 @@ public final class Credibility {
         Stance stance = entry.kind() == Kind.CONFIRM_ATTACK ? Stance.ATTACK : Stance.CLEAR;
         if (table.add(entry.prefix(), seat, stance, stampMillis) != Filing.NO_ROOM
             && estimator != null) {
-          estimator.confirmed(entry.prefix(), nowMillis);
+          estimator.confirmed(entry.prefix(), seat, nowMillis);
         }
       }
     }

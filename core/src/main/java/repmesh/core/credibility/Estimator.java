@@ -109,10 +109,10 @@ final class Estimator {
   }
 
   /** Takes a confirmation that is in the table now. */
-  void confirmed(Prefix prefix, long nowMillis) {
+  void confirmed(Prefix prefix, int seat, long nowMillis) {
     if (nextToQueue == null || prefix.compareTo(nextToQueue) < 0) {
       outcomes.confirmed(prefix, seats, nowMillis);
-      opinions.confirmed(prefix, nowMillis);
+      opinions.confirmed(prefix, seat, nowMillis);
     }
   }
 

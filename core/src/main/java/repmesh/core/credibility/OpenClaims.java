@@ -1,23 +1,20 @@
 package repmesh.core.credibility;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.Comparator;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
 /** One reporter's claims of the open slots, and what is left when right ones make errors good. */
 final class OpenClaims {
   private static final int RIGHT = Debt.ERROR / Debt.RIGHTS_PER_ERROR;
 
-  /** Errors that are alike. What is left of them is owed from {@code owedSlot} on. */
-  private record Errors(int slot, int owedSlot) {
-    static final Comparator<Errors> ORDER =
-        Comparator.comparingInt(Errors::slot).thenComparingInt(Errors::owedSlot);
-  }
+  /** Sorted. Each has a slot, and below it the slot from which what is left of them is owed. */
+  private final LongArrayList errors = new LongArrayList(0);
 
-  private final NavigableMap<Errors, Integer> wrong = new TreeMap<>(Errors.ORDER);
+  /** How many errors are like each of those. */
+  private final IntArrayList counts = new IntArrayList(0);
 
   // By slot, and in right claims.
   private final IntUnaryOperator right;
@@ -44,9 +41,18 @@ final class OpenClaims {
     isNetted = false;
     int slot = Score.slot(score);
     if (Score.isWrong(score)) {
-      var errors = new Errors(slot, slot - Math.max(0, lag));
-      wrong.merge(errors, claims, Integer::sum);
-      wrong.remove(errors, 0);
+      long key = (long) slot << Integer.SIZE | (slot - Math.max(0, lag));
+      int at = Arrays.binarySearch(errors.elements(), 0, errors.size(), key);
+      if (at < 0) {
+        at = ~at;
+        errors.add(at, key);
+        counts.add(at, 0);
+      }
+      counts.set(at, counts.getInt(at) + claims);
+      if (counts.getInt(at) == 0) {
+        errors.removeLong(at);
+        counts.removeInt(at);
+      }
     }
   }
 
@@ -68,12 +74,12 @@ final class OpenClaims {
     used.clear();
     used.putAll(usedByClosed);
     spentSlot = 0;
-    wrong.forEach((errors, count) -> {
-      int left = makeGood(errors, count, used);
+    for (int i = 0; i < errors.size(); i++) {
+      int left = makeGood(i, used);
       if (left > 0) {
-        lacking.addTo(errors.owedSlot, left);
+        lacking.addTo((int) errors.getLong(i), left);
       }
-    });
+    }
     isMadeGood = lacking.isEmpty();
     return !isMadeGood;
   }
@@ -89,24 +95,31 @@ final class OpenClaims {
   }
 
   int errors() {
-    return wrong.values().stream().mapToInt(count -> count).sum();
+    return counts.intStream().sum();
   }
 
   void closeBefore(int firstOpen) {
     isNetted = false;
     spentSlot = 0;
-    while (!wrong.isEmpty() && wrong.firstKey().slot < firstOpen) {
-      Map.Entry<Errors, Integer> oldest = wrong.pollFirstEntry();
-      var _ = makeGood(oldest.getKey(), oldest.getValue(), usedByClosed);
+    int closed = 0;
+    for (; closed < errors.size() && slotAt(closed) < firstOpen; closed++) {
+      var _ = makeGood(closed, usedByClosed);
     }
+    errors.removeElements(0, closed);
+    counts.removeElements(0, closed);
     usedByClosed.keySet().removeIf((int slot) -> slot < firstOpen - Slots.NEAR);
   }
 
+  private int slotAt(int index) {
+    return (int) (errors.getLong(index) >> Integer.SIZE);
+  }
+
   /** Takes the oldest right claims first, and returns how many more it would take. */
-  private int makeGood(Errors errors, int count, Int2IntOpenHashMap taken) {
-    int needed = count * Debt.RIGHTS_PER_ERROR;
-    spentSlot = Math.max(spentSlot, errors.slot - Slots.NEAR);
-    while (needed > 0 && spentSlot <= errors.slot + Slots.NEAR) {
+  private int makeGood(int index, Int2IntOpenHashMap taken) {
+    int slot = slotAt(index);
+    int needed = counts.getInt(index) * Debt.RIGHTS_PER_ERROR;
+    spentSlot = Math.max(spentSlot, slot - Slots.NEAR);
+    while (needed > 0 && spentSlot <= slot + Slots.NEAR) {
       int share = Math.min(needed, right.applyAsInt(spentSlot) - taken.get(spentSlot));
       if (share > 0) {
         taken.addTo(spentSlot, share);

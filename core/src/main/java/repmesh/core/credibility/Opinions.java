@@ -100,6 +100,15 @@ final class Opinions {
     queue.add(prefix, heardMillis);
   }
 
+  /** The same, of one seat. Without a say its word matters only once it has one again. */
+  void confirmed(Prefix prefix, int seat, long heardMillis) {
+    if (seat < seats.rows() && seats.roughSay(seat) == 0) {
+      queue.addUnhurried(prefix, heardMillis);
+    } else {
+      queue.add(prefix, heardMillis);
+    }
+  }
+
   /** Nobody pays for its place in the queue any more, unless it has claims. */
   void expired(Prefix prefix) {
     if (!byPrefix.containsKey(prefix)) {

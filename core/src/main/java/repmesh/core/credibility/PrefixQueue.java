@@ -36,6 +36,9 @@ final class PrefixQueue {
     long sinceMillis;
     long lastMillis;
     long restsUntilMillis;
+
+    /** When it was first added by something that is worth prompt work. */
+    long hurriedMillis = Long.MAX_VALUE;
   }
 
   /** By then every verdict has come that a confirmation can judge, unless its page is late. */
@@ -77,6 +80,18 @@ final class PrefixQueue {
   }
 
   void add(Prefix prefix, long nowMillis) {
+    Waiting wait = waitOf(prefix, nowMillis);
+    wait.lastMillis = nowMillis;
+    wait.hurriedMillis = Math.min(wait.hurriedMillis, nowMillis);
+    dueMillis = Math.min(dueMillis, dueMillisOf(wait));
+  }
+
+  /** For what changes no debt now. It waits for as long as any prefix may rest. */
+  void addUnhurried(Prefix prefix, long nowMillis) {
+    dueMillis = Math.min(dueMillis, dueMillisOf(waitOf(prefix, nowMillis)));
+  }
+
+  private Waiting waitOf(Prefix prefix, long nowMillis) {
     Waiting wait = waiting.get(prefix);
     if (wait == null) {
       Judged before = judged.get(prefix);
@@ -85,8 +100,7 @@ final class PrefixQueue {
       wait.restsUntilMillis = before == null ? 0 : before.restsUntilMillis;
       waiting.put(prefix, wait);
     }
-    wait.lastMillis = nowMillis;
-    dueMillis = Math.min(dueMillis, dueMillisOf(wait));
+    return wait;
   }
 
   /** Without rest or patience. */
@@ -160,9 +174,12 @@ final class PrefixQueue {
   }
 
   private long dueMillisOf(Waiting wait) {
+    if (wait.hurriedMillis == Long.MAX_VALUE) {
+      return wait.sinceMillis + MOST_REST_MILLIS;
+    }
     return Math.max(
         wait.restsUntilMillis,
-        Math.min(wait.lastMillis + PAUSE_MILLIS, wait.sinceMillis + patienceMillis.getAsLong()));
+        Math.min(wait.lastMillis + PAUSE_MILLIS, wait.hurriedMillis + patienceMillis.getAsLong()));
   }
 
   private long judge(
