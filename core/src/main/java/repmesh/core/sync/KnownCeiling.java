@@ -15,6 +15,9 @@ final class KnownCeiling {
   /** Whether a mark has gone beyond it, so that its time can rise no more. */
   private boolean isPassed;
 
+  /** No earlier move of a mark is beyond it. */
+  private long firstMoveBeyond;
+
   /** The logs before this one have all their pages here. */
   private int heldLogs;
 
@@ -67,10 +70,13 @@ final class KnownCeiling {
       heldLogs++;
     }
     if (!isPassed) {
+      firstMoveBeyond = marks.firstBeyond(ceiling, firstMoveBeyond);
       long untilMillis =
-          marks.noneUntilMillis((log, page) ->
-              page > ceiling.lastPage(log)
-                  && pages.lastThatCounts(log, page) > ceiling.lastPage(log));
+          marks.noneUntilMillis(
+              (log, page) ->
+                  page > ceiling.lastPage(log)
+                      && pages.lastThatCounts(log, page) > ceiling.lastPage(log),
+              firstMoveBeyond);
       isPassed = untilMillis < marks.notedMillis();
       ownMillis = Math.max(ownMillis, untilMillis);
     }
