@@ -12,6 +12,7 @@ import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Disk;
+import repmesh.core.host.Every;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Timing;
 
@@ -53,6 +54,9 @@ final class SavedVotes {
 
   /** The values that hold a note. A start reads up to the first that was never used. */
   private final BitSet slots = new BitSet();
+
+  /** A note that stays a moment longer does no harm. */
+  private final Every reviews = new Every(Timing.SPREAD_MILLIS / 2);
 
   private long term;
   private LongSupplier nextVoteInMillis = () -> 0;
@@ -125,6 +129,9 @@ final class SavedVotes {
   /** {@code isRecalling}: whether it still stands by the notes of earlier runs. */
   void tick(boolean isRecalling) {
     long uptimeMillis = clock.uptimeMillis();
+    if (!reviews.isDue(uptimeMillis)) {
+      return;
+    }
     notes.values().removeIf(note -> isOver(note, uptimeMillis > note.lapseUptimeMillis));
     ofEarlierRuns.removeIf(note -> isOver(note, !isRecalling));
   }

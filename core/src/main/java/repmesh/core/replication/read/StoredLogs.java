@@ -41,8 +41,11 @@ import repmesh.core.time.MeshClock;
 public final class StoredLogs {
   static final long REVIEW_MILLIS = 1_000;
 
-  /** A disk that lacked nothing, or in a late mesh any, is gone through at so long a log. */
+  /** In a late mesh, a disk that lacked pages is gone through at so long a log. */
   private static final long CHECK_MILLIS_PER_LOG = 5;
+
+  /** The same of a disk that lacked nothing. Pages that gossip brings are stored meanwhile. */
+  private static final long WHOLE_CHECK_MILLIS_PER_LOG = 15;
 
   private final int self;
   private final Machine machine;
@@ -473,8 +476,9 @@ public final class StoredLogs {
     splitLogs.review();
     long uptimeMillis = machine.clock().uptimeMillis();
     if (!(lackedNothing || sources.mayBeCongested()) || uptimeMillis >= checkDueMillis) {
-      checkDueMillis = uptimeMillis + CHECK_MILLIS_PER_LOG * wholeLogs.size();
       checkDisk();
+      long millisPerLog = lackedNothing ? WHOLE_CHECK_MILLIS_PER_LOG : CHECK_MILLIS_PER_LOG;
+      checkDueMillis = uptimeMillis + millisPerLog * wholeLogs.size();
     }
     formerRequests.review(isFresh.getAsBoolean());
     relearning.review(uptimeMillis);
