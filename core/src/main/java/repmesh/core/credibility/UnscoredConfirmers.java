@@ -3,14 +3,13 @@ package repmesh.core.credibility;
 import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import java.util.BitSet;
+import java.util.Objects;
 
 /**
  * The confirmers that may have found claims right which this node had no room to score. Liars can
  * choose what fits, so such a confirmer stands by no error that those claims could have made good.
  */
 final class UnscoredConfirmers {
-  private static final BitSet NOBODY = new BitSet();
-
   /** By the minute of the error. */
   private final Int2ObjectSortedMap<BitSet> byMinute = new Int2ObjectRBTreeMap<>();
 
@@ -32,7 +31,7 @@ final class UnscoredConfirmers {
 
   /** Not to be changed. */
   BitSet at(int errorSlot) {
-    return byMinute.getOrDefault(errorSlot / Slots.PER_MINUTE, NOBODY);
+    return Objects.requireNonNullElseGet(byMinute.get(errorSlot / Slots.PER_MINUTE), BitSet::new);
   }
 
   boolean isEmpty() {
