@@ -189,7 +189,7 @@ Besides `--nodes` (32 or more), `--seconds`, `--warmup`, `--seed`, `--rate`, `--
 | `--relay-delay MS`, `--withhold` | colluders pass on, show and serve others' pages late, or never |
 | `--wipe-at S` | the node is killed S seconds into the timed part, loses its disk, and starts again 1 s later |
 | `--restart-at S` | the same, but it keeps its disk |
-| `--throttle-at S` | from then, for `--throttle-for` seconds (60), the node gets `--throttle-to` of a core (0.05). Signals stop it for the rest of each 100 ms, as a cgroup's quota would. This is no outage: every block and lift is still owed within 10 s |
+| `--throttle-at S` | from then, for `--throttle-for` seconds (60), the node gets `--throttle-to` of a core (0.05). It is pinned to one core meanwhile, and signals stop it for the rest of each 100 ms, as a cgroup's quota would. This is no outage: every block and lift is still owed within 10 s |
 | `--pin CORE` | all the node's threads share that core (until a wipe) |
 | `--console` | the node has a console open |
 | `--jvm-flag FLAG` | for the node, such as `-XX:StartFlightRecording=filename=/tmp/node.jfr` |

@@ -1,8 +1,6 @@
 package repmesh.lab.bench;
 
 import java.io.File;
-import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -34,18 +32,6 @@ final class NodeUsage {
   NodeUsage(Supplier<Member> node, RunClock clock) {
     this.node = node;
     this.clock = clock;
-  }
-
-  /** Holds all threads of a process, and so those that they start, to one core. */
-  static void pin(long pid, int core) throws IOException {
-    Process taskset =
-        new ProcessBuilder("taskset", "-apc", Integer.toString(core), Long.toString(pid))
-            .redirectOutput(Redirect.DISCARD)
-            .redirectError(Redirect.DISCARD)
-            .start();
-    if (taskset.onExit().join().exitValue() != 0) {
-      throw new IOException("cannot pin the node to core " + core + "; is there such a core?");
-    }
   }
 
   /** Returns at {@code untilMillis}. */

@@ -28,6 +28,7 @@ import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.ClusterException;
+import repmesh.lab.cluster.CpuPin;
 import repmesh.lab.cluster.Layout;
 import repmesh.lab.rig.DerivedTrace;
 import repmesh.lab.rig.Rig;
@@ -176,7 +177,7 @@ public final class RigBench {
     progress.accept("starting " + node.name() + ", the real node");
     cluster.start(List.of(node.name()));
     if (plan.core() != null) {
-      NodeUsage.pin(cluster.member(node.name()).pid(), plan.core());
+      var _ = new CpuPin(cluster.member(node.name()).pid(), plan.core());
     }
     var api = cluster.api(node.name());
     boolean ready =

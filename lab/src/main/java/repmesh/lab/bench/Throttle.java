@@ -1,5 +1,6 @@
 package repmesh.lab.bench;
 
+import java.io.IOException;
 import java.util.List;
 import repmesh.lab.bench.drive.Meter;
 import repmesh.lab.bench.drive.RunClock;
@@ -8,6 +9,7 @@ import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.ClusterException;
 import repmesh.lab.cluster.CpuLimit;
+import repmesh.lab.cluster.CpuPin;
 import repmesh.lab.cluster.Member;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -52,7 +54,9 @@ public record Throttle(int atSeconds, int seconds, double cores) {
     long fromMillis = clock.millis();
     long cpuMillis;
     long heldMillis = seconds * 1000L;
-    try (var _ = new CpuLimit(node.pid(), cores)) {
+    // On many idle cores, to stop and wake all its threads would take much of the node's share.
+    try (var _ = CpuPin.whereItRuns(node.pid());
+        var _ = new CpuLimit(node.pid(), cores)) {
       // Not before: the first limit takes a while to set up, and the node runs freely meanwhile.
       long cpuBeforeMillis = Meter.cpuMillis(node.pid());
       clock.sleep(heldMillis);
@@ -63,6 +67,8 @@ public record Throttle(int atSeconds, int seconds, double cores) {
         heldMillis += SLACK_MILLIS;
         cpuMillis = Meter.cpuMillis(node.pid()) - cpuBeforeMillis;
       }
+    } catch (IOException e) {
+      throw new ClusterException("cannot throttle the node: " + e.getMessage());
     }
     long untilMillis = clock.millis();
     var api = new Api(node);
