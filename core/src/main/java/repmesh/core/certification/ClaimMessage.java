@@ -108,10 +108,18 @@ public sealed interface ClaimMessage extends Message {
 
   /**
    * Asks a seat for the certificates of what it names, but for those claims that the asker names.
+   *
+   * @param afterMillis the earlier claims whose turns are after this time are wanted too
    */
-  record AskCertificates(List<ClaimRef> held) implements ClaimMessage {
+  record AskCertificates(List<ClaimRef> held, long afterMillis) implements ClaimMessage {
+    public AskCertificates(List<ClaimRef> held) {
+      this(held, Long.MAX_VALUE);
+    }
+
     public static AskCertificates read(ByteReader in) {
-      return new AskCertificates(in.list(Vote.MAX_REFS, ClaimRef::read));
+      return new AskCertificates(
+          in.list(Vote.MAX_REFS, ClaimRef::read),
+          in.remaining() > 0 ? in.number() : Long.MAX_VALUE);
     }
 
     @Override
@@ -122,6 +130,9 @@ public sealed interface ClaimMessage extends Message {
     @Override
     public void write(ByteWriter out) {
       out.list(held, ClaimRef::write);
+      if (afterMillis < Long.MAX_VALUE) {
+        out.number(afterMillis);
+      }
     }
   }
 
@@ -143,6 +154,27 @@ public sealed interface ClaimMessage extends Message {
       claim.write(out);
       var run = new SectionsRun();
       out.list(heartbeats, (heartbeat, to) -> heartbeat.write(to, run));
+    }
+  }
+
+  /** A certificate as it is sent, with any earlier claims that were asked for, newest first. */
+  record CertificateAnswer(Certificate certificate, List<Claim> earlier) implements ClaimMessage {
+    public static CertificateAnswer read(ByteReader in) {
+      return new CertificateAnswer(
+          Certificate.read(in), in.remaining() > 0 ? Claims.read(in).claims() : List.of());
+    }
+
+    @Override
+    public MessageType type() {
+      return MessageType.CERTIFICATE;
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      certificate.write(out);
+      if (!earlier.isEmpty()) {
+        new Claims(earlier).write(out);
+      }
     }
   }
 }

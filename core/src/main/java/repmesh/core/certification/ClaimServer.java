@@ -12,6 +12,9 @@ import repmesh.core.wire.MessageType;
 final class ClaimServer {
   private static final int ANSWER_BYTES = 512 << 10;
 
+  /** The earlier claims that go with a certificate have its size at most, or else this. */
+  private static final int LEAST_EARLIER_BYTES = 32 << 10;
+
   private final Peers peers;
   private final CertifiedHistory history;
   private final Ballots ballots;
@@ -40,30 +43,40 @@ final class ClaimServer {
     if (newest == null || !peers.mayServe(peer)) {
       return;
     }
+    List<Claim> claims = backFrom(newest, ask.afterMillis(), ask.batchBytes());
+    peers.charge(peer, claims.stream().mapToLong(claim -> claim.bytes().length).sum());
+    peers.send(peer, new ClaimMessage.Claims(claims));
+  }
+
+  /** That claim first. */
+  private List<Claim> backFrom(Claim newest, long afterMillis, int batchBytes) {
     var claims = new ArrayList<>(List.of(newest));
     long bytes = newest.bytes().length;
     Iterator<Claim> older =
-        history
-            .before(newest.id())
-            .takeWhile(claim -> claim.turnMillis() > ask.afterMillis())
-            .iterator();
+        history.before(newest.id()).takeWhile(claim -> claim.turnMillis() > afterMillis).iterator();
     while (older.hasNext()
-        && bytes < Math.min(ANSWER_BYTES, ask.batchBytes())
+        && bytes < Math.min(ANSWER_BYTES, batchBytes)
         && claims.size() < ClaimMessage.Claims.MAX_CLAIMS) {
       claims.add(older.next());
       bytes += claims.getLast().bytes().length;
     }
-    peers.charge(peer, bytes);
-    peers.send(peer, new ClaimMessage.Claims(claims));
+    return claims;
   }
 
   private void onAskCertificates(int peer, ClaimMessage.AskCertificates ask) {
+    long afterMillis = ask.afterMillis();
     for (ClaimRef tip : history.tipsBut(youngMillis.getAsLong()).reversed()) {
-      if (!ask.held().contains(tip)
-          && peers.mayServe(peer)
-          && !sendIfItFits(peer, ballots.certificateOf(tip.id()))) {
-        sendInParts(peer, tip, ask.held());
+      if (!ask.held().contains(tip) && peers.mayServe(peer)) {
+        ClaimMessage.Certificate whole = ballots.certificateOf(tip.id());
+        int proofBytes = whole.heartbeats().stream().mapToInt(Ballot::bytesOf).sum();
+        int batchBytes = Math.max(LEAST_EARLIER_BYTES, proofBytes);
+        List<Claim> claims = backFrom(whole.claim(), afterMillis, batchBytes);
+        List<Claim> earlier = claims.subList(1, claims.size());
+        if (!sendIfItFits(peer, new ClaimMessage.CertificateAnswer(whole, earlier))) {
+          sendInParts(peer, tip, ask.held());
+        }
       }
+      afterMillis = Long.MAX_VALUE;
     }
   }
 
@@ -80,13 +93,13 @@ final class ClaimServer {
     peers.charge(peer, MessageType.MAX_FRAME_BYTES);
   }
 
-  private boolean sendIfItFits(int peer, ClaimMessage.Certificate certificate) {
-    int bytes = certificate.toFrame().length;
+  private boolean sendIfItFits(int peer, ClaimMessage answer) {
+    int bytes = answer.toFrame().length;
     if (bytes > MessageType.MAX_FRAME_BYTES) {
       return false;
     }
     peers.charge(peer, bytes);
-    peers.send(peer, certificate);
+    peers.send(peer, answer);
     return true;
   }
 }

@@ -4,6 +4,9 @@ import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -16,6 +19,9 @@ import repmesh.core.table.ByReporter;
 
 /** Each seat's newest vote, and up to when this node holds all that the seat has named. */
 final class SeatVotes {
+  /** A certificate's votes may name claims that only the next few bring. */
+  private static final int MOST_SHOWN = 4;
+
   /**
    * A vote, with the heartbeat that proves it. It copies what is asked most, since each step to the
    * heartbeat would miss the cache.
@@ -45,6 +51,9 @@ final class SeatVotes {
   /** Those whose newest vote is not met yet. Usually they are few. */
   private final Int2ObjectMap<Seat> pending = new Int2ObjectLinkedOpenHashMap<>();
 
+  /** The votes in the last certificates that came, until they are met. */
+  private final Deque<List<Signed>> shown = new ArrayDeque<>();
+
   private final SeatProgress progress;
 
   SeatVotes(CertifiedHistory history, Predicate<Heartbeat> holdsRosterOf, SeatProgress progress) {
@@ -61,8 +70,20 @@ final class SeatVotes {
     }
   }
 
+  /** Takes the votes in a certificate. A late node has read none that are so new. */
+  void shown(List<Signed> signers) {
+    if (shown.size() == MOST_SHOWN) {
+      shown.removeFirst();
+    }
+    shown.add(new ArrayList<>(signers));
+  }
+
   /** Holds the votes against the history as it is now. */
   void review(long nowMillis) {
+    for (List<Signed> signers : shown) {
+      signers.removeIf(it -> nowMillis - it.stampMillis > Timing.PROMISE_MILLIS || meet(it));
+    }
+    shown.removeIf(List::isEmpty);
     for (Seat seat : pending.values()) {
       if (seat.unmet != null && meet(seat.unmet)) {
         seat.unmet = null;

@@ -1,12 +1,15 @@
 package repmesh.core.certification;
 
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.DecodeCache;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Sections;
+import repmesh.core.roster.Reporter;
 
 /**
  * Reads the votes in heartbeats. Most seats name and endorse the same claims, so those share their
@@ -20,6 +23,15 @@ final class VoteReader {
   /** Null if it has none, or a malformed one. */
   SeatVotes.@Nullable Signed of(Heartbeat heartbeat) {
     return heartbeat.sections().get(Sections.Tag.CERTIFICATION, in -> read(heartbeat, in));
+  }
+
+  /** Of the seats among its signers. */
+  List<SeatVotes.Signed> of(ClaimMessage.Certificate certificate) {
+    return certificate.heartbeats().stream()
+        .filter(heartbeat -> !Reporter.isGuest(heartbeat.reporter()))
+        .map(this::of)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private SharedVote readLists(ByteReader in) {

@@ -70,6 +70,10 @@ final class Partners {
     return drawn().mapToLong(Partner::roundTripMillis).filter(millis -> millis >= 0).toArray();
   }
 
+  IntList drawnAndLinked() {
+    return IntArrayList.toList(drawn().mapToInt(Partner::peer).filter(peers::isUp));
+  }
+
   void chosenBy(int peer) {
     add(peer, Partner.Role.RETURNED);
   }
@@ -107,7 +111,7 @@ final class Partners {
       rotate(reach);
     }
     draw(heard, DRAWN - drawn().count(), reach);
-    if (drawn().filter(partner -> peers.isUp(partner.peer())).count() < DRAWN / 2) {
+    if (drawnAndLinked().size() < DRAWN / 2) {
       // Most seats are out of reach. Liars can link to everyone, so this is no way to draw them
       // all.
       draw(

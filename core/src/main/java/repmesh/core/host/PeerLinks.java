@@ -28,6 +28,9 @@ public interface PeerLinks {
     return backlogMillis() > 0;
   }
 
+  /** Whether blocks wait for urgent answers, so that the sockets should be read often. */
+  default void hurry(boolean isSo) {}
+
   /** From now on, links are to those whom {@code directory} admits, and only those. */
   void admit(Directory directory);
 }

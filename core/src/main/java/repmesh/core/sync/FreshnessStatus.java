@@ -18,9 +18,10 @@ public record FreshnessStatus(
     long inTouchUntilMillis,
     long wholeUntilMillis,
     long completeUntilMillis,
-    long withMostUntilMillis) {
+    long withMostUntilMillis,
+    long honestWatermarkMillis) {
   static final FreshnessStatus STARTING =
-      new FreshnessStatus(Condition.SYNCING, NEVER, NEVER, NEVER, NEVER, NEVER, NEVER);
+      new FreshnessStatus(Condition.SYNCING, NEVER, NEVER, NEVER, NEVER, NEVER, NEVER, NEVER);
 
   public Condition condition(MeshClock clock) {
     return reviewed == Condition.FRESH && !holds(freshUntilMillis, clock)
@@ -31,6 +32,16 @@ public record FreshnessStatus(
   /** Whether it holds every certificate that was due 10 s ago. To be fresh takes more. */
   public boolean isCurrent(MeshClock clock) {
     return holds(currentUntilMillis, clock);
+  }
+
+  /**
+   * Whether it lacks no block that was due 10 s ago, of those whose quorums are of that time or
+   * later. That takes less than to be current: nothing is due before its quorum's time, and one
+   * honest watermark covers all.
+   */
+  public boolean holdsBlocksSince(long quorumMillis, MeshClock clock) {
+    return isCurrent(clock)
+        || holds(Math.max(quorumMillis, honestWatermarkMillis) + Freshness.FRESH_MILLIS, clock);
   }
 
   public EvidenceState evidence(MeshClock clock) {

@@ -16,15 +16,15 @@ public final class SeatProgress {
 
   public void heard(int seat, long stampMillis) {
     stamps = LongArrays.grow(stamps, seat + 1);
-    met = LongArrays.grow(met, stamps.length);
-    settled = LongArrays.grow(settled, stamps.length);
-    watermarks = LongArrays.grow(watermarks, stamps.length);
     stamps[seat] = stampMillis;
   }
 
   /** This node holds all the claims that the heartbeat's seat held at that time. */
   public void met(Heartbeat heartbeat, long atMillis, long watermarkMillis) {
     int seat = heartbeat.reporter();
+    met = LongArrays.grow(met, seat + 1);
+    settled = LongArrays.grow(settled, met.length);
+    watermarks = LongArrays.grow(watermarks, met.length);
     met[seat] = atMillis;
     settled[seat] = CeilingTime.areIn(heartbeat) ? atMillis : settled[seat];
     watermarks[seat] = Math.max(watermarks[seat], Math.min(atMillis, watermarkMillis));

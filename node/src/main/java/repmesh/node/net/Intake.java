@@ -88,6 +88,13 @@ final class Intake {
     return bytes;
   }
 
+  /**
+   * Without an urgent frame that is still arriving, for which no small one should stop the reading.
+   */
+  long wholeBytes() {
+    return awaitsUrgent() ? bytes - content.length : bytes;
+  }
+
   void clear() {
     urgent.clear();
     prompt.clear();
