@@ -1,13 +1,20 @@
 # pause-after-absence
 
-**Found by** a model that read the changed tests.
+**Open.** Its answers are now marked.
 
-**How it showed.** A node that joined, or was down for long, showed a block from before the pause as `paused`.
+**Found by** a model that wrote none of the code, [reading the tests](../reading-the-tests-a-fourth-time.md#found).
 
-**Cause.** The claims and verdicts with which the block began had expired.
+**How it showed.** A node was down for some lives during a pause. It came back `fresh`, and showed an older `early` block as `paused`.
 
-**Fix.** For certified blocks, each renewal states the beginning. See [block origins](../block-origins.md). **It is open for `early` blocks.** They have no certificate, so the node would have to read the logs back to the pause's start, or believe its peers. Neither was built.
+**Cause.** An early block has no certificate. Whether it has held since before the pause shows only in verdicts that have left the evidence.
 
-**Test.** `PauseAfterRestartTest.aNodeThatWasDownUntilTheFirstClaimsHadGoneKeepsAnOlderCertifiedBlock`, and `aNodeThatWasDownForSeveralLivesKeepsAnOlderEarlyBlock`, which is expected to fail
+**What was done.** After a start, or an absence of over a life, the node says `stale` of each early block that it finds and holds back. It still does not enforce them. `PauseAfterRestartTest.orSaysThatItCannotTellOfThatOneAlone` shows the mark, and `aNodeThatWasDownForSeveralLivesKeepsAnOlderEarlyBlock` the bug.
 
-**Cost.** That of the origins.
+| option, by reading | why not |
+|---|---|
+| Enforce in doubt | The pause is there to spare the prefixes that a fault keeps accusing, and those look the same |
+| Search the logs, as `why --at` does | Every seat searches its disk, for each prefix and each life of the absence. A promotion has up to a million |
+| Fetch the pages of the absence again | That is all the mesh's traffic of that time |
+| Take the lists of over f seats | It takes a new message, and the early rule is each node's own. For a promotion alone it would work |
+
+**Cost.** The mark is also on early blocks that did begin in the pause, even after a short restart. It lasts until they or the pause end.

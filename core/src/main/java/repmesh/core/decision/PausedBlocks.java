@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.certification.Certification;
 import repmesh.core.decision.OlderBlocks.Span;
 import repmesh.core.host.Disk;
+import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.policy.Interventions;
 import repmesh.core.status.Condition;
@@ -33,9 +34,20 @@ final class PausedBlocks {
   private final CompactMap<Prefix, Integer> kinds;
   private final OlderBlocks olderSensed;
   private final OlderBlocks olderEarly;
+  private final long lifeMillis;
+  private long wholeMillis = Timing.NEVER;
+
+  /** When the node came back from a start, or from an absence that outlasted the evidence. */
+  private long backMillis = Timing.NEVER;
 
   PausedBlocks(
-      Certification certification, EarlyBlocks early, MeshClock clock, Disk keyDisk, Salt salt) {
+      long lifeMillis,
+      Certification certification,
+      EarlyBlocks early,
+      MeshClock clock,
+      Disk keyDisk,
+      Salt salt) {
+    this.lifeMillis = lifeMillis;
     this.certification = certification;
     this.early = early;
     this.clock = clock;
@@ -50,6 +62,15 @@ final class PausedBlocks {
 
   boolean hasAny(Prefix prefix) {
     return kinds.containsKey(prefix);
+  }
+
+  /** Whether its early block was there when the node came back, and may have been all along. */
+  boolean mayBeOlder(Prefix prefix, Interventions policy) {
+    Span block =
+        policy.pausedSinceMillis() < backMillis && has(prefix, Kind.EARLY)
+            ? early.spanOf(prefix)
+            : null;
+    return block != null && block.sinceMillis() < backMillis + Timing.PROMISE_MILLIS;
   }
 
   /** There is no pause. */
@@ -80,6 +101,9 @@ final class PausedBlocks {
   }
 
   void tick(Interventions policy) {
+    long nowMillis = clock.nowMillis();
+    backMillis = nowMillis - wholeMillis > lifeMillis ? nowMillis : backMillis;
+    wholeMillis = certification.freshness().evidence(clock).isWhole() ? nowMillis : wholeMillis;
     boolean isPauseOver =
         !policy.isPaused() && certification.freshness().condition(clock) == Condition.FRESH;
     olderSensed.tick(isPauseOver, clock.uptimeMillis());

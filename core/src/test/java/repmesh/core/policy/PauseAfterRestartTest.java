@@ -85,7 +85,29 @@ class PauseAfterRestartTest {
   @ValueSource(booleans = {false, true})
   @KnownBug("pause-after-absence")
   void aNodeThatWasDownForSeveralLivesKeepsAnOlderEarlyBlock(boolean hasSeenThePause) {
+    beDownForSeveralLives(hasSeenThePause);
+
     Prefix early = OLD.prefixes().getLast();
+    assertThat(List.of(mesh.node(3), node)).map(it -> it.stateOf(early)).containsOnly(State.EARLY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orSaysThatItCannotTellOfThatOneAlone(boolean hasSeenThePause) {
+    beDownForSeveralLives(hasSeenThePause);
+    mesh.run(15_000);
+    accuse(OLD);
+    accuse(NEW);
+
+    Prefix early = OLD.prefixes().getLast();
+    assertThat(node.stateOf(early) == State.EARLY || node.core().decisions().isInDoubt(early))
+        .isTrue();
+    assertThat(NEW.prefixes()).map(node::stateOf).containsOnly(State.PAUSED);
+    assertThat(NEW.prefixes()).noneMatch(node.core().decisions()::isInDoubt);
+    assertThat(mesh.node(3).core().decisions().isInDoubt(early)).isFalse();
+  }
+
+  private void beDownForSeveralLives(boolean hasSeenThePause) {
     accuse(OLD);
     if (!hasSeenThePause) {
       node.kill();
@@ -100,8 +122,6 @@ class PauseAfterRestartTest {
       accuse(OLD);
     }
     start(false);
-
-    assertThat(List.of(mesh.node(3), node)).map(it -> it.stateOf(early)).containsOnly(State.EARLY);
   }
 
   @Test
