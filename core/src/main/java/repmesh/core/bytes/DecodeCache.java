@@ -22,7 +22,7 @@ public final class DecodeCache<T> {
 
   /** Of all that is left in the reader, which is of no use afterwards. */
   public T read(ByteReader in) {
-    int place = (int) ((in.hashOfRest() >>> Integer.SIZE) * places.length >>> Integer.SIZE);
+    int place = (int) (in.hashOfRest() >>> (Integer.SIZE + 1)) % places.length;
     Known<T> known = places[place];
     if (known == null || !in.restEquals(known.bytes)) {
       byte[] bytes = in.raw(in.remaining());

@@ -109,7 +109,7 @@ public final class Directory {
 
   /** The same, by its number. */
   public boolean admits(int number) {
-    return number >= 0 && number < rows.length ? admitted.get(number) : admits(find(number));
+    return (number >= 0 && number < rows.length) ? admitted.get(number) : admits(find(number));
   }
 
   /** The cell of a seat that counts, and otherwise -1. */

@@ -60,13 +60,11 @@ public final class RunKey {
 
   /** Reads a byte of each of its lines of the cache. */
   public long loadAhead() {
-    return bytes[0]
-        + bytes[64]
-        + bytes[128]
-        + bytes[192]
-        + bytes[256]
-        + bytes[320]
-        + bytes[BYTES - 1];
+    long sum = bytes[BYTES - 1];
+    for (int at = 0; at < BYTES; at += 64) {
+      sum += bytes[at];
+    }
+    return sum;
   }
 
   public void write(ByteWriter out) {

@@ -237,11 +237,12 @@ public final class Router {
     Directory directory = membership.directory();
     Reporter known = directory.find(asker);
     Way way = ways.get(asker);
-    boolean hasWay =
-        way != null
-            && clock.uptimeMillis() < way.untilMillis
-            && (way.via == asker || peers.isUp(way.via));
-    int via = hasWay ? way.via : cells().witness(ownCell(), asker);
+    int via =
+        (way != null
+                && clock.uptimeMillis() < way.untilMillis
+                && (way.via == asker || peers.isUp(way.via)))
+            ? way.via
+            : cells().witness(ownCell(), asker);
     if (via == asker
         || via == peers.self()
         || known == null
