@@ -36,6 +36,9 @@
 #ifndef ENDS_WITH_ROW
 #define ENDS_WITH_ROW true
 #endif
+#ifndef FOLLOWS
+#define FOLLOWS (F + 1) /* a seat endorses a page of its line that so many others have endorsed */
+#endif
 
 #define FORCED (SURVIVORS < SEATS)
 #define BIT(page) (1 << (page))
@@ -50,7 +53,7 @@ byte held;  /* a survivor has the author's pages up to this one. The rest are lo
 byte shown; /* and these can be got before the closing. The rest are late */
 byte head, listed, acknowledged, vouched;
 
-hidden byte s, page, other, count, lacked, limit, accepts, covers;
+hidden byte s, page, other, count, lacked, limit, accepts, covers, followed;
 hidden byte no_rival_confirmed, no_stranded_page, no_late_page;
 
 /* The last page of that line which a seat of the next term endorses. */
@@ -121,10 +124,15 @@ init {
     :: count >= (FORCED -> SEATS + 1 - F : W) ->
       if
       :: THIEF ->
+        /* What some honest seat may endorse, whatever its line, and others then after it. */
+        followed = 0;
         for (s : 1 .. 5) {
           findLimit(s);
+          followed = followed | (ON(LINE(s), head) -> LINE(limit) | (FOLLOWS <= F -> LINE(s) : 0) : 0)
+        }
+        for (page : 1 .. 5) {
           for (other : 1 .. 5) {
-            no_rival_confirmed = !(ON(LINE(s), head) && ON(acknowledged, other) && ARE_RIVALS(limit, other));
+            no_rival_confirmed = !(ON(followed, page) && ON(acknowledged, other) && ARE_RIVALS(page, other));
             assert(no_rival_confirmed)
           }
         }

@@ -392,6 +392,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [force-after-expiry-never-ends](force-after-expiry-never-ends.md)
 - [force-again-is-refused](force-again-is-refused.md)
 - [force-ends-a-waiting-seats-log](force-ends-a-waiting-seats-log.md)
+- [force-shortens-absent-guest, force-overrules-lone-survivor](force-shortens-absent-guest.md)
 - [force-with-a-lagging-survivor](force-with-a-lagging-survivor.md)
 - [forced-roster-unreadable](forced-roster-unreadable.md)
 - [forged-old-mark: a thief with most witnesses forged an old log at the upgrade](forged-old-mark.md)
@@ -803,6 +804,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [unproved-before-a-gap: refuted](unproved-before-a-gap.md)
 - [unreachable-counts-as-answer](unreachable-counts-as-answer.md)
 - [unread-at-1000: after a restart of all, reads of acknowledged entries failed](unread-at-1000.md)
+- [unreadable-after-a-closing](unreadable-after-a-closing.md)
 - [unreadable-disks-end-refill](unreadable-disks-end-refill.md)
 - [unreadable-passes-for-searched: a search and a repair took unreadable pages for absent](unreadable-passes-for-searched.md)
 - [A failed renewal undid removals in a policy that was over half full](unrenewed-removals.md)

@@ -12,4 +12,4 @@
 
 **Test.** `ClosingCoversTest.aLostSeatThatDidNotCountYetIsGivenUpLikeAnyOther`.
 
-**Left: force-shortens-absent-guest.** A guest of a surviving seat keeps its key, so its row is an ordinary one. Seen once: while the guest was down its log read 200 with 1 of 4 entries, and with all 4 once it was back. No fix was tried.
+**Left: force-shortens-absent-guest.** A guest of a surviving seat keeps its key, so its row is an ordinary one. Seen once: while the guest was down its log read 200 with 1 of 4 entries, and with all 4 once it was back. It has [since been fixed](force-shortens-absent-guest.md).

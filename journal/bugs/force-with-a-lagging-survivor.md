@@ -12,7 +12,7 @@
 
 **Test.** `ClosingCoversTest.aSurvivorThatMissedArchivedPagesHoldsNoForcedRosterUp`.
 
-**Left: force-overrules-lone-survivor.** The fix's tests found it. With two survivors of seven, of which one lags, the other's final head has one voucher. After 10 s the closing does without its consent, and has its log at the lagging seat's head. The others then read 200 with 1 of 8 entries, and it takes no posts. To force again does not help. `aLoneSurvivorsLogDoesNotEndWhereALaggingOneLeftIt` shows it. A new key for the lagging survivor, in the same roster, avoids it.
+**Left: force-overrules-lone-survivor.** The fix's tests found it. With two survivors of seven, of which one lags, the other's final head has one voucher. After 10 s the closing does without its consent, and has its log at the lagging seat's head. The others then read 200 with 1 of 8 entries, and it takes no posts. To force again does not help. `aLoneSurvivorsLogDoesNotEndWhereALaggingOneLeftIt` shows it. A new key for the lagging survivor, in the same roster, avoids it. The read has [since become a 503](force-shortens-absent-guest.md).
 
 **Not taken.**
 

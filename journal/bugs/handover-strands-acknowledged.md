@@ -15,7 +15,7 @@ The same mistake was in the next closing, which could take a thief's page that a
 - To demand a head that covers every held page. W seats can close while the only holder is away.
 - To count the marks of W old seats. It fails when many keys are replaced, and two terms' counts can prove rivals.
 
-**Left.** If every consenting seat that marked an acknowledged page has pledged over 64 lost pages after it, or has forgotten the hashes between, and its holder is away, it is not listed. It then looks like a thief's page. A forced roster takes it in.
+**Left.** If every consenting seat that marked an acknowledged page has pledged over 64 lost pages after it, or has forgotten the hashes between, and its holder is away, it is not listed. It then looks like a thief's page. A forced roster takes it in. Most of that has [since been fixed](unreadable-after-a-closing.md).
 
 **Cost.** A row may list 256 pages, up from 32, and older nodes refuse that. A seat that cannot tell its own page at a listed number objects. If it is needed for W, the change waits for another seat, or for force.
 

@@ -11,16 +11,20 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.gossip.Gossip;
 import repmesh.core.handover.HandoverSection.PledgedPage;
 import repmesh.core.log.Head;
+import repmesh.core.log.Heartbeat;
 import repmesh.core.membership.Closers;
 import repmesh.core.membership.Closing;
 import repmesh.core.membership.Closing.Row;
 import repmesh.core.membership.LogQuorums;
 import repmesh.core.membership.Membership;
+import repmesh.core.membership.Seal;
 import repmesh.core.replication.Replication;
 import repmesh.core.replication.finality.Finality;
 import repmesh.core.replication.finality.SavedMark;
+import repmesh.core.roster.Forced;
 import repmesh.core.roster.Reporter;
 
 /**
@@ -36,10 +40,15 @@ final class ClosingRows {
   /** In all rows, the pages that one survivor's word puts there. A closing must fit a frame. */
   private static final int MOST_ON_ONE_WORD = 16_384;
 
+  /** That leaves room for the unknown page. */
+  private static final int MOST_LISTED = Row.MAX_BEYOND - 1;
+
   private final int self;
   private final Membership membership;
+  private final Gossip gossip;
   private final Finality finality;
   private final Replication replication;
+  private final Seal seal;
   private final Closers closers;
   private final BitSet oldSeats = new BitSet();
   private final BitSet retiredBefore = new BitSet();
@@ -50,15 +59,18 @@ final class ClosingRows {
 
   ClosingRows(
       int self,
-      Closers closers,
+      Seal seal,
       Membership membership,
+      Gossip gossip,
       Finality finality,
       Replication replication) {
     this.self = self;
     this.membership = membership;
     this.finality = finality;
     this.replication = replication;
-    this.closers = closers;
+    this.gossip = gossip;
+    this.seal = seal;
+    closers = membership.closersFor(seal);
     membership.inForce().seats().forEach(seat -> oldSeats.set(seat.number()));
     membership.inForce().rows().forEach(key -> retiredBefore.set(key.number(), key.retired()));
     logs().forEach(log -> marksAtSeal.put((int) log, finality.mark(log).number()));
@@ -138,7 +150,8 @@ final class ClosingRows {
             .distinct()
             .mapToObj(number -> onLine(log, number))
             .flatMap(Stream::ofNullable);
-    return Stream.concat(own, awaited(log).stream());
+    Stream<Head> unknown = lacksEnd(row) ? Stream.of(row.unknownPage()) : Stream.empty();
+    return Stream.of(own, awaited(log).stream(), unknown).flatMap(pages -> pages);
   }
 
   private Row propose(int log, boolean isLastResort) {
@@ -166,15 +179,18 @@ final class ClosingRows {
     var beyond = new TreeSet<>(StatedPages.IN_ORDER);
     listed.reversed().stream()
         .filter(it -> it.number() > head.number())
-        .limit(Row.MAX_BEYOND)
+        .limit(MOST_LISTED)
         .forEach(beyond::add);
     if (isGivenUp(log)) {
       stated.of(log, _ -> true).toList().reversed().stream()
           .filter(it -> it.number() > reach && !listed.contains(it))
-          .limit(Math.min(roomOnOneWord(), Row.MAX_BEYOND - beyond.size()))
+          .limit(Math.min(roomOnOneWord(), MOST_LISTED - beyond.size()))
           .forEach(beyond::add);
     }
-    return new Row(log, head, List.copyOf(beyond), closedBy(log));
+    var row = new Row(log, head, List.copyOf(beyond), closedBy(log));
+    return lacksEnd(row) || (stated.hasUnknownPage(log) && mayLackEnd(row))
+        ? row.awaitingAuthor()
+        : row;
   }
 
   private boolean accepts(Row row, boolean isLastResort) {
@@ -185,7 +201,7 @@ final class ClosingRows {
     if (staysClosed(log)) {
       return row.equals(finality.unsettledRow(log));
     }
-    if (!isOnLine(log, row.head()) || !remembers(log)) {
+    if (!isOnLine(log, row.head()) || !remembers(log) || (row.awaitsAuthor() && !mayLackEnd(row))) {
       return false;
     }
     if (isGivenUp(log)) {
@@ -208,13 +224,13 @@ final class ClosingRows {
   /** How many of the row's listed pages may be made up. */
   private long unvouched(Row row) {
     int log = row.log();
-    if (row.beyond().isEmpty()) {
+    if (row.listed().isEmpty()) {
       return 0;
     }
     var known = new TreeSet<>(StatedPages.IN_ORDER);
     known.addAll(awaited(log));
     vouchedFor(log).forEach(known::add);
-    return row.beyond().stream().filter(it -> !known.contains(it) && !isOnLine(log, it)).count();
+    return row.listed().stream().filter(it -> !known.contains(it) && !isOnLine(log, it)).count();
   }
 
   private int roomOnOneWord() {
@@ -225,19 +241,46 @@ final class ClosingRows {
   private boolean covers(Row row) {
     int log = row.log();
     long reach = reach(log);
-    return row.beyond().containsAll(awaited(log))
+    return row.listed().containsAll(awaited(log))
+        && (row.awaitsAuthor() || !lacksEnd(row))
         && row.heads().anyMatch(it -> it.number() >= pledged(log) && isOnLine(log, it))
-        && row.beyond().stream()
+        && row.listed().stream()
             .filter(it -> it.number() <= reach)
             .map(it -> onLine(log, it.number()))
-            .allMatch(own -> own != null && row.beyond().contains(own));
+            .allMatch(own -> own != null && row.listed().contains(own));
   }
 
   private boolean isUntouched(int log) {
     return pledged(log) == 0
         && finality.unsettledRow(log) == null
         && !isGivenUp(log)
+        && !lacksEnd(new Row(log, Head.NONE))
         && remembers(log);
+  }
+
+  /** Lost seats may have acknowledged more than the survivors have. Only the author can tell. */
+  private boolean lacksEnd(Row row) {
+    int log = row.log();
+    if (row.isClosed() || !isForcedOn(log)) {
+      return !row.isClosed() && finality.awaitsAuthor(log);
+    }
+    Heartbeat newest = gossip.newest(log);
+    return newest == null
+        || newest.stampMillis() < seal.stampMillis()
+        || row.heads().noneMatch(newest.head()::equals);
+  }
+
+  /**
+   * Whether an honest seat could find so. It costs little, since the author's next word ends it.
+   */
+  private boolean mayLackEnd(Row row) {
+    return !row.isClosed() && (isForcedOn(row.log()) || finality.awaitedAuthor(row.log()));
+  }
+
+  private boolean isForcedOn(int log) {
+    return !closers.areOldSeats()
+        && Forced.is(seal.signed().roster())
+        && mayHaveWritten(membership.directory().get(log).sponsor());
   }
 
   /**
@@ -251,7 +294,9 @@ final class ClosingRows {
       return false;
     }
     Row carried = finality.unsettledRow(log);
-    return carried == null ? mayHaveWritten(key) : !(carried.isClosed() && isSplit(log));
+    return carried == null
+        ? mayHaveWritten(key) || finality.awaitsAuthor(log)
+        : !(carried.isClosed() && isSplit(log));
   }
 
   /** A seat writes before it counts, and the lost seats may have had rosters that these missed. */

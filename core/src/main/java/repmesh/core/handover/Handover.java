@@ -79,7 +79,7 @@ public final class Handover {
     Attempt(Seal seal) {
       this.seal = seal;
       closers = membership.closersFor(seal);
-      rows = new ClosingRows(peers.self(), closers, membership, finality, replication);
+      rows = new ClosingRows(peers.self(), seal, membership, gossip, finality, replication);
     }
 
     /** Where the old seats are given up, a page may have one copy left, which has to be found. */

@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import repmesh.core.handover.HandoverSection.PledgedPage;
 import repmesh.core.log.Head;
+import repmesh.core.membership.Closing;
 
 /** The pages that sealed seats say that they have pledged. */
 final class StatedPages {
@@ -21,10 +22,13 @@ final class StatedPages {
 
   private final Map<Integer, Map<Head, BitSet>> seatsByLog = new TreeMap<>();
   private final Int2IntOpenHashMap pagesOfSeat = new Int2IntOpenHashMap();
+  private final BitSet withUnknownPage = new BitSet();
 
   void heard(int seat, List<PledgedPage> pages) {
     for (PledgedPage it : pages) {
-      if (pagesOfSeat.get(seat) < MOST_PAGES_OF_A_SEAT) {
+      if (Closing.Row.isUnknown(it.page())) {
+        withUnknownPage.set(it.log());
+      } else if (pagesOfSeat.get(seat) < MOST_PAGES_OF_A_SEAT) {
         BitSet seats =
             seatsByLog
                 .computeIfAbsent(it.log(), _ -> new TreeMap<>(IN_ORDER))
@@ -33,6 +37,11 @@ final class StatedPages {
         seats.set(seat);
       }
     }
+  }
+
+  /** Whether any seat says that the log may go on beyond the pages that it knows. */
+  boolean hasUnknownPage(int log) {
+    return withUnknownPage.get(log);
   }
 
   /** In order, the log's pages whose seats pass the test. */

@@ -1,12 +1,14 @@
 package repmesh.core.membership;
 
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.log.Head;
+import repmesh.core.log.PageHeader;
 import repmesh.core.roster.Reporter;
 
 /**
@@ -22,7 +24,8 @@ public record Closing(long turnMillis, List<Row> rows, byte[] claims, Hash polic
    * Where one log stands.
    *
    * @param beyond later pages that seats have pledged, and that not all could check. Nothing but
-   *     these is endorsed until the log's line has passed through all of them
+   *     these is endorsed until the log's line has passed through all of them. An unknown page only
+   *     keeps the log from having a known end
    * @param closedBy if not empty, the key has forked or is gone, and nothing that the row lacks is
    *     pledged again. These are the seats whose marks can still prove a later page. Never changed
    */
@@ -33,13 +36,41 @@ public record Closing(long turnMillis, List<Row> rows, byte[] claims, Hash polic
       this(log, head, List.of(), new BitSet());
     }
 
+    /** Whether that stands for the pages that only a log's author may know. */
+    public static boolean isUnknown(Head page) {
+      return page.number() > 0 && page.hash().equals(Hash.NONE);
+    }
+
     public boolean isClosed() {
       return !closedBy.isEmpty();
     }
 
-    /** The head, and those beyond. */
+    /** Whether seats that a forced roster has given up may have acknowledged later pages. */
+    public boolean awaitsAuthor() {
+      return beyond.stream().anyMatch(Row::isUnknown);
+    }
+
+    public Row awaitingAuthor() {
+      return new Row(
+          log, head, Stream.concat(beyond.stream(), Stream.of(unknownPage())).toList(), closedBy);
+    }
+
+    public Head unknownPage() {
+      return new Head(Math.min(last().number() + 1, PageHeader.LIMIT - 1), Hash.NONE);
+    }
+
+    /** The known pages beyond the head. */
+    public List<Head> listed() {
+      return beyond.stream().filter(it -> !isUnknown(it)).toList();
+    }
+
+    /** The head, and those that are listed. */
     public Stream<Head> heads() {
-      return Stream.concat(Stream.of(head), beyond.stream());
+      return Stream.concat(Stream.of(head), listed().stream());
+    }
+
+    public Head last() {
+      return heads().max(Comparator.comparingLong(Head::number)).orElseThrow();
     }
 
     static Row read(ByteReader in) {

@@ -23,6 +23,11 @@ public record Seal(SignedRoster signed, int seatsMade, List<Readiness> ready) {
     return term().applyTo(signed.roster());
   }
 
+  /** About when the seats were ready. */
+  public long stampMillis() {
+    return ready.stream().mapToLong(Readiness::stampMillis).max().orElse(0);
+  }
+
   Hash subject() {
     return subject(signed.roster(), seatsMade);
   }

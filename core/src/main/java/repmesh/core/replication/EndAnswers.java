@@ -10,7 +10,6 @@ import repmesh.core.host.Disk;
 import repmesh.core.host.Machine;
 import repmesh.core.host.Peers;
 import repmesh.core.host.Timing;
-import repmesh.core.log.Head;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
@@ -123,6 +122,6 @@ final class EndAnswers {
 
   private long handedOverEnd(int log) {
     Closing.Row row = finality.unsettledRow(log);
-    return row == null ? 0 : row.heads().mapToLong(Head::number).max().orElse(0);
+    return row == null ? 0 : row.last().number();
   }
 }

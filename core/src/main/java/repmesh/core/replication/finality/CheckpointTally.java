@@ -45,6 +45,9 @@ final class CheckpointTally {
     void proved(int log, Head head, boolean isOnDisks);
 
     void endorsed(int log, Head head, Support support);
+
+    /** Over f seats besides its author have endorsed it. */
+    void vouchedFor(int log, Head head);
   }
 
   CheckpointTally(Hash hash) {
@@ -104,6 +107,9 @@ final class CheckpointTally {
         boolean isOnDisks = isWitnessed(i, roster, directory.cells());
         finalRows.set(i, isOnDisks && isCurrent);
         result.proved(log, head, isOnDisks);
+      }
+      if (others > roster.liarsAtMost()) {
+        result.vouchedFor(log, head);
       }
       result.endorsed(log, head, isCurrent ? Support.CURRENT : Support.MARKED);
     }

@@ -317,7 +317,9 @@ public final class Checkpoints {
           Line line = marks.line(log);
           Head limit = marks.handedOver().limit(log);
           if (limit != null && limit.number() < line.mark().number()) {
-            return new Checkpoint.Row(log, limit);
+            // Seats that have met the row may vouch for the mark.
+            boolean asks = draw == 1 && marks.handedOver().unsettled(log) != null;
+            return new Checkpoint.Row(log, asks ? line.mark() : limit);
           }
           boolean isSplit = line.waitedMillis(clock.uptimeMillis()) >= SPLIT_MILLIS;
           long page = isSplit && (draw == 1 || draw == 2) ? membership.forkedBy(log) - 1 : 0;

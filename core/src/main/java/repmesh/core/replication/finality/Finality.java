@@ -132,6 +132,19 @@ public final class Finality {
     return marks.handedOver().unsettled(reporter);
   }
 
+  /**
+   * Whether seats that a forced roster has given up may have acknowledged pages that the others
+   * lack. That ends once the log is settled up to an end that its author states.
+   */
+  public boolean awaitsAuthor(int reporter) {
+    return marks.handedOver().awaitsAuthor(reporter);
+  }
+
+  /** The same, as the term began. */
+  public boolean awaitedAuthor(int reporter) {
+    return marks.handedOver().awaitedAuthor(reporter);
+  }
+
   /** The last page of the line that the term's closing lets this seat endorse, or null for any. */
   public @Nullable Head limit(int reporter) {
     return marks.handedOver().limit(reporter);
@@ -150,7 +163,7 @@ public final class Finality {
     long[] pages = marks.marked(rows);
     for (Closing.Row row : marks.handedOver().unsettled()) {
       if (row.log() < rows) {
-        pages[row.log()] = row.heads().mapToLong(Head::number).reduce(pages[row.log()], Math::max);
+        pages[row.log()] = Math.max(pages[row.log()], row.last().number());
       }
     }
     return pages;
@@ -321,6 +334,7 @@ public final class Finality {
 
   public void heard(Heartbeat heartbeat) {
     marks.line(heartbeat.reporter()).heardOf(heartbeat.head().number());
+    marks.handedOver().heard(heartbeat);
     checkpoints.heard(heartbeat);
   }
 
@@ -374,6 +388,11 @@ public final class Finality {
       if (isOnDisks) {
         adopt(log, head);
       }
+    }
+
+    @Override
+    public void vouchedFor(int log, Head head) {
+      marks.handedOver().vouchedFor(log, head);
     }
 
     @Override

@@ -4,10 +4,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Head;
+import repmesh.core.log.Heartbeat;
 import repmesh.core.membership.Closing;
 
 /**
@@ -22,6 +25,13 @@ final class HandedOverLogs {
   private final IntPredicate isRetired;
   private final Map<Integer, Closing.Row> unsettled = new TreeMap<>();
   private @Nullable Map<Integer, Closing.Row> rows;
+  private long closedMillis;
+
+  /** For unsettled rows, the last page of the line that an honest seat has endorsed. */
+  private final Map<Integer, Head> vouched = new TreeMap<>();
+
+  /** For each row that awaits its author, the first end that the author has stated since. */
+  private final Map<Integer, Long> statedEnds = new TreeMap<>();
 
   /**
    * @param isRetired whether the term in force has retired the log's key
@@ -35,6 +45,12 @@ final class HandedOverLogs {
     var byLog = new TreeMap<Integer, Closing.Row>();
     closing.rows().forEach(row -> byLog.put(row.log(), row));
     rows = byLog;
+    closedMillis = closing.turnMillis();
+    vouched.clear();
+    statedEnds.clear();
+    closing.rows().stream()
+        .filter(Closing.Row::awaitsAuthor)
+        .forEach(row -> statedEnds.put(row.log(), Long.MAX_VALUE));
     unsettled.clear();
     unsettled.putAll(byLog);
     unsettled.values().removeIf(this::isMet);
@@ -54,6 +70,35 @@ final class HandedOverLogs {
     return List.copyOf(unsettled.values());
   }
 
+  void heard(Heartbeat heartbeat) {
+    int log = heartbeat.reporter();
+    long end = heartbeat.head().number();
+    // An author that states less than the row has lost its tail.
+    if (awaitedAuthor(log) && heartbeat.stampMillis() >= closedMillis && end >= lastPage(log)) {
+      statedEnds.merge(log, end, Math::min);
+    }
+  }
+
+  /**
+   * An honest seat has endorsed that head in this term, so it is no rival of an acknowledged page.
+   * Such a seat remembers the way across lost pages, which this one can never be shown.
+   */
+  void vouchedFor(int log, Head head) {
+    Closing.Row row = unsettled(log);
+    if (row != null && head.number() <= row.last().number() && has(lines.apply(log), head)) {
+      vouched.merge(log, head, BinaryOperator.maxBy(BY_NUMBER));
+    }
+  }
+
+  boolean awaitedAuthor(int log) {
+    return statedEnds.containsKey(log);
+  }
+
+  boolean awaitsAuthor(int log) {
+    return statedEnds.getOrDefault(log, 0L)
+        > Math.max(lastPage(log), lines.apply(log).finalHead().number());
+  }
+
   /** The number of the head that the closing has for the log. */
   long lastPage(int log) {
     return rowOf(log).head().number();
@@ -66,8 +111,10 @@ final class HandedOverLogs {
       return null;
     }
     Line line = lines.apply(log);
-    Head last = row == null ? rowOf(log).heads().max(BY_NUMBER).orElseThrow() : passed(line, row);
-    return last.number() > line.finalHead().number() ? last : line.finalHead();
+    Head last = row == null ? rowOf(log).last() : passed(line, row);
+    return Stream.of(line.finalHead(), last, vouched.getOrDefault(log, Head.NONE))
+        .max(BY_NUMBER)
+        .orElseThrow();
   }
 
   /**
@@ -79,7 +126,7 @@ final class HandedOverLogs {
       return Head.NONE;
     }
     long lacked =
-        row.beyond().stream()
+        row.listed().stream()
             .sorted(BY_NUMBER)
             .filter(it -> !has(line, it))
             .mapToLong(Head::number)

@@ -138,6 +138,9 @@ final class LogReads {
     private @Nullable Anchor end;
     private @Nullable DisputedBranches branches;
 
+    /** Whether the log could go on beyond that end, as it was found. */
+    private boolean awaitsAuthor;
+
     /** Set if only the end is sought. */
     private @Nullable BiConsumer<Anchor, @Nullable MarkPoll> endFound;
 
@@ -183,12 +186,15 @@ final class LogReads {
         return;
       }
       Anchor anchor = end != null ? end : chooseAnchor();
-      if (anchor.isEnd()) {
+      if (anchor.isEnd() && end == null) {
+        awaitsAuthor = !local && finality.awaitsAuthor(log);
         end = anchor;
         closePoll();
       }
       if (anchor.head().number() > Math.max(passed.number(), unshown)) {
         search(anchor.head());
+      } else if (anchor.isEnd() && passed.number() >= unshown && awaitsAuthor) {
+        failForAuthor();
       } else if (anchor.isEnd() && passed.number() >= unshown) {
         succeed();
       } else if (anchor.isEnd() || (poll != null && poll.ageMillis() >= MarkPolls.TIMEOUT_MILLIS)) {
@@ -357,6 +363,15 @@ final class LogReads {
                   .formatted(nextSeq()),
               new Reading.Entries(fromSeq, entries),
               branches == null ? List.of() : branches.found()));
+    }
+
+    private void failForAuthor() {
+      String reason =
+          ("a roster was forced, and the seats that were lost may have acknowledged entry %d; the"
+                  + " log's author has not shown the others where it ends. Start that node, or see"
+                  + " the runbook")
+              .formatted(nextSeq());
+      finish(new Reading.Unavailable(reason, new Reading.Entries(fromSeq, entries), List.of()));
     }
 
     private void fetchFromDisk(DisputedBranches unproved, MarkPoll marks) {

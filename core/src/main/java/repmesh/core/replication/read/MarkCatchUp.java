@@ -128,7 +128,7 @@ final class MarkCatchUp {
   private boolean isNamedByAClosing(int log) {
     Closing.Row row = finality.unsettledRow(log);
     long mark = finality.mark(log).number();
-    return awaited.contains(log) || (row != null && row.heads().anyMatch(it -> it.number() > mark));
+    return awaited.contains(log) || (row != null && row.last().number() > mark);
   }
 
   private Stall stall(int log) {

@@ -431,6 +431,9 @@ final class Repair {
     private int unanswered;
     private final RepairedCopies copies;
 
+    /** Nobody shows the way down from this page, so those before it are sought by their hashes. */
+    private long lostPage;
+
     /**
      * Where holders' archives end. It takes no new ones before the last, or liars could drag on.
      */
@@ -466,7 +469,9 @@ final class Repair {
       long missing = pages.shelf().firstMissing(log, from);
       long unproved = pages.shelf().ceiling(log, Math.max(from, provedBefore + 1));
       long first = unproved == 0 || unproved > provable() ? missing : Math.min(missing, unproved);
-      Head anchor = first <= settled.number() ? settled : mark;
+      Head remembered = first < lostPage ? finality.inMemory(log, first) : null;
+      Head anchor =
+          first <= settled.number() ? settled : Objects.requireNonNullElse(remembered, mark);
       long last = Math.min(duty.last, anchor.number());
       if (disk.mayHidePages()) {
         // What it could not read is neither proved nor known to be missing.
@@ -526,8 +531,15 @@ final class Repair {
         return;
       }
       if (found.pages().isEmpty()) {
-        leaveOut(first, found.stuckAt(), found.isExhaustive());
-        proceed(found.stuckAt() + 1);
+        boolean triesAgain =
+            first > Math.max(settled.number(), lostPage)
+                && first < found.stuckAt()
+                && finality.inMemory(log, first) != null;
+        lostPage = Math.max(lostPage, found.stuckAt());
+        if (!triesAgain) {
+          leaveOut(first, lostPage, found.isExhaustive());
+        }
+        proceed(triesAgain ? first : lostPage + 1);
         return;
       }
       // Some holder has yet to delete them, or never will.

@@ -189,7 +189,11 @@ public final class StoredLogs {
     if (last != null && last.page().stampMillis() > untilMillis) {
       done.accept(new Anchor(settled, true));
     } else {
-      reads.findEnd(log, (anchor, _) -> done.accept(anchor));
+      reads.findEnd(
+          log,
+          (anchor, _) ->
+              done.accept(
+                  new Anchor(anchor.head(), anchor.isEnd() && !finality.awaitsAuthor(log))));
     }
   }
 

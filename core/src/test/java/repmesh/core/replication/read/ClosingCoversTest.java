@@ -8,10 +8,12 @@ import static repmesh.core.replication.read.Reads.synced;
 import static repmesh.core.replication.read.Reads.verdict;
 import static repmesh.core.replication.read.Reads.write;
 
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +21,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.LogRetention;
 import repmesh.core.membership.Quorums;
+import repmesh.core.roster.Invitation;
+import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
 import repmesh.core.roster.SignedRoster;
@@ -26,7 +30,6 @@ import repmesh.core.testing.FakeSigner;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
-import repmesh.testing.KnownBug;
 
 /**
  * A closing covers every page that may have been acknowledged and that a survivor holds, and
@@ -55,6 +58,46 @@ class ClosingCoversTest {
     change(mesh, rotating(mesh, 1), false, (_, _) -> {});
     mesh.filter((_, _, _) -> true);
     mesh.run(3 * FINAL_MILLIS);
+
+    assertThat(readAt(mesh, _ -> true, 0, 5, false)).containsOnly(entries(1, 5));
+  }
+
+  /**
+   * The seats that have marked page 5 state only the lost pages after it, and its holder is away.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 11})
+  void pagesThatNoListHadRoomForAreReadOnceTheirHolderIsBack(int seats) {
+    TestMesh mesh = TestMesh.ready(seats, 1);
+    Roster founders = mesh.founders().roster();
+    write(mesh, 0, 1, 2);
+    mesh.run(FINAL_MILLIS);
+    int marking = Quorums.wide(founders) + founders.liarsAtMost();
+    List<TestNode> late = mesh.nodes().subList(marking, seats);
+    late.forEach(TestNode::kill);
+    mesh.filter((_, _, frame) -> MessageType.of(frame) != MessageType.CHECKPOINT);
+    write(mesh, 0, 3, 4);
+    var away = new ArrayList<>(List.of(mesh.node(lastHolder(mesh, 0, 5))));
+    mesh.running().reversed().stream()
+        .filter(it -> !away.contains(it))
+        .limit(seats - Quorums.wide(founders) - 2)
+        .toList()
+        .forEach(away::add);
+    away.forEach(TestNode::kill);
+    for (int seq = 6; seq < 200; seq++) {
+      mesh.node(0).post("key-" + seq, verdict(seq));
+      mesh.run(300);
+    }
+    mesh.node(0).kill();
+    List<TestNode> pledgers = mesh.running();
+    pledgers.forEach(TestNode::kill);
+    pledgers.forEach(Reads::wipe);
+    late.forEach(TestNode::start);
+
+    change(mesh, rotating(mesh, 1), false, (_, _) -> {});
+    mesh.filter((_, _, _) -> true);
+    away.forEach(TestNode::start);
+    mesh.run(4 * FINAL_MILLIS);
 
     assertThat(readAt(mesh, _ -> true, 0, 5, false)).containsOnly(entries(1, 5));
   }
@@ -264,15 +307,160 @@ class ClosingCoversTest {
     }
   }
 
-  @Test
-  @KnownBug("force-overrules-lone-survivor")
-  void aLoneSurvivorsLogDoesNotEndWhereALaggingOneLeftIt() {
-    TestMesh mesh = withALaggingSurvivor(7, 5);
+  @ParameterizedTest
+  @CsvSource({"7, 5", "11, 9"})
+  void aLoneSurvivorsLogDoesNotEndWhereALaggingOneLeftIt(int seats, int lost) {
+    TestMesh mesh = withALaggingSurvivor(seats, lost);
 
-    change(mesh, rotating(mesh.node(5).roster().roster(), 5), true, (_, _) -> {});
+    change(mesh, rotating(mesh.node(lost).roster().roster(), lost), true, (_, _) -> {});
+    mesh.run(2 * FINAL_MILLIS);
+    assertHasNoKnownEnd(mesh, seat -> seat != lost, lost, 1);
+    mesh.node(lost).kill();
+    assertHasNoKnownEnd(mesh, _ -> true, lost, 1);
+
+    mesh.node(lost).start();
+    Roster next = mesh.node(lost).roster().roster();
+    for (Reporter seat : next.seats()) {
+      if (seat.number() != lost) {
+        mesh.node(seat.number()).kill();
+        next = next.rotate(seat.name(), FakeSigner.numbered(next.rows().size()).key());
+      }
+    }
+    change(
+        mesh,
+        next,
+        true,
+        (node, first) -> {
+          if (first.number() > lost) {
+            node.takeOverMachineOf(first);
+          }
+        });
     mesh.run(2 * FINAL_MILLIS);
 
-    assertThat(readAt(mesh, _ -> true, 5, 100, false)).doesNotContain(entries(1, 1));
+    write(mesh, lost, 9, 9);
+    for (TestNode node : mesh.running()) {
+      assertThat(Reads.read(mesh, node.number(), lost, 6, 100, false)).isEqualTo(entries(6, 9));
+    }
+  }
+
+  /** The author is a guest of a surviving seat, or a seat that the forced roster keeps. */
+  @ParameterizedTest
+  @CsvSource({"7, 5, true", "11, 8, true", "11, 8, false", "20, 16, false"})
+  void theLogOfAnAuthorThatIsDownHasNoKnownEndUntilItIsBack(int seats, int lost, boolean isGuest) {
+    TestMesh mesh = TestMesh.ready(seats, 1);
+    int author = isGuest ? addGuest(mesh, lost) : seats - 1;
+    forceWithout(mesh, author, lost);
+    assertHasNoKnownEnd(mesh, _ -> true, author, 1);
+
+    mesh.node(author).start();
+    mesh.run(3 * FINAL_MILLIS);
+    write(mesh, author, 5, 5);
+    mesh.node(author).kill();
+    assertThat(readAt(mesh, _ -> true, author, 100, false)).containsOnly(entries(1, 5));
+
+    change(mesh, moved(mesh, lost), false, (_, _) -> {});
+    assertThat(readAt(mesh, _ -> true, author, 100, false)).containsOnly(entries(1, 5));
+  }
+
+  @Test
+  void norAfterRestartsAndNewKeysOnEmptyDisks() {
+    TestMesh mesh = TestMesh.ready(7, 1);
+    int guest = addGuest(mesh, 5);
+    forceWithout(mesh, guest, 5);
+
+    for (int seat : List.of(0, 1, 2, 3, 4, 6)) {
+      Roster roster = mesh.node(5).roster().roster();
+      String name = "sensor-" + seat;
+      int key = roster.rows().size();
+      int former =
+          roster.seats().stream().filter(it -> it.seat() == seat).findAny().orElseThrow().number();
+      mesh.node(former).kill();
+      change(mesh, roster.rotate(name, FakeSigner.numbered(key).key()), false, (_, _) -> {});
+      mesh.awaitAll(MINUTE, it -> it.core().unreadyReason() == null);
+    }
+    mesh.node(5).kill();
+    mesh.node(5).start();
+    mesh.awaitAll(MINUTE, it -> it.core().unreadyReason() == null);
+
+    assertHasNoKnownEnd(mesh, _ -> true, guest, 1);
+  }
+
+  @Test
+  void ifItIsRetiredMeanwhileToForceAgainTakesInWhatAHolderHas() {
+    TestMesh mesh = TestMesh.ready(11, 1);
+    forceWithout(mesh, 10, 8);
+    change(mesh, mesh.node(8).roster().roster().retire("sensor-10"), false, (_, _) -> {});
+    assertHasNoKnownEnd(mesh, _ -> true, 10, 1);
+
+    TestNode holder =
+        mesh.nodes().stream().filter(it -> synced(it, 10).size() == 4).findFirst().orElseThrow();
+    mesh.node(11 + holder.number()).kill();
+    var key = FakeSigner.numbered(19).key();
+    Roster next = mesh.node(8).roster().roster().rotate("sensor-" + holder.number(), key);
+    change(mesh, next, true, (node, _) -> node.data().restore(holder.data().backup()));
+    mesh.run(3 * FINAL_MILLIS);
+
+    assertThat(readAt(mesh, _ -> true, 10, 4, false)).containsOnly(entries(1, 4));
+  }
+
+  @Test
+  void theLogOfAnAuthorThatTakesPartKeepsItsEnd() {
+    TestMesh mesh = TestMesh.ready(7, 1);
+    int guest = addGuest(mesh, 5);
+    List.of(guest, 6).forEach(log -> write(mesh, log, 1, 2));
+    mesh.nodes().subList(0, 5).forEach(TestNode::kill);
+    change(mesh, rotating(mesh, 5), true, (_, _) -> {});
+    List.of(guest, 6).forEach(log -> mesh.node(log).kill());
+    mesh.node(5).kill();
+    mesh.node(5).start();
+    mesh.run(FINAL_MILLIS);
+
+    for (int log : List.of(guest, 6)) {
+      assertThat(readAt(mesh, _ -> true, log, 100, false)).containsOnly(entries(1, 2));
+    }
+  }
+
+  /** Only the author and the first seats, which are lost, have its entries 2 to 4. */
+  private static void forceWithout(TestMesh mesh, int author, int lost) {
+    write(mesh, author, 1, 1);
+    mesh.run(FINAL_MILLIS);
+    List<TestNode> survivors =
+        mesh.nodes().stream().skip(lost).filter(it -> it.number() != author).toList();
+    survivors.forEach(TestNode::kill);
+    mesh.run(FINAL_MILLIS);
+    write(mesh, author, 2, 4);
+    mesh.running().forEach(TestNode::kill);
+    survivors.forEach(TestNode::start);
+    change(mesh, rotating(mesh, lost), true, (_, _) -> {});
+    mesh.run(FINAL_MILLIS);
+  }
+
+  private static void assertHasNoKnownEnd(TestMesh mesh, IntPredicate at, int log, int proved) {
+    assertThat(readAt(mesh, at, log, 100, false))
+        .allSatisfy(it ->
+            assertThat(it)
+                .isInstanceOfSatisfying(
+                    Reading.Unavailable.class,
+                    refusal -> {
+                      assertThat(refusal.reason()).contains("a roster was forced");
+                      assertThat(refusal.proved()).isEqualTo(entries(1, proved));
+                    }));
+  }
+
+  private static int addGuest(TestMesh mesh, int sponsor) {
+    var key = FakeSigner.numbered(Reporter.FIRST_GUEST);
+    var invited = new ArrayList<Invitation>();
+    mesh.node(sponsor).core().invite(key.key(), "guest", invited::add);
+    mesh.await(5_000, () -> !invited.isEmpty());
+    int guest = invited.getFirst().number();
+    mesh.awaitAll(5_000, it -> it.core().directory().find(guest) != null);
+    mesh.add(guest, key, mesh.founders(), invited.getFirst()).start();
+    mesh.awaitAll(20_000, it -> it.core().unreadyReason() == null);
+    return guest;
+  }
+
+  private static Roster moved(TestMesh mesh, int seat) {
+    return mesh.node(seat).roster().roster().move("sensor-" + seat, "there:7300");
   }
 
   @Test
@@ -438,7 +626,8 @@ class ClosingCoversTest {
   private static void startNewKeys(
       TestMesh mesh, SignedRoster next, BiConsumer<TestNode, TestNode> inherit) {
     var rows = next.roster().rows();
-    for (int key = mesh.nodes().size(); key < rows.size(); key++) {
+    long known = mesh.nodes().stream().filter(it -> !Reporter.isGuest(it.number())).count();
+    for (int key = (int) known; key < rows.size(); key++) {
       TestNode former = mesh.node(rows.get(key).seat());
       former.kill();
       TestNode node = mesh.add(key, next, null);
