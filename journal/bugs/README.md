@@ -307,6 +307,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [buy-back-weight](buy-back-weight.md)
 - [cap-counts-pieces-twice](cap-counts-pieces-twice.md)
 - [cap-drops-deny-at-restart](cap-drops-deny-at-restart.md)
+- [captured-witnesses-stop-writes](captured-witnesses-stop-writes.md)
 - [cdn-accused-by-raw-rule](cdn-accused-by-raw-rule.md)
 - [Saving and counting votes made a late mesh later](certificates-cost-twice.md)
 - [A change during `roster publish` was voided in silence](change-during-roster-publish.md)
@@ -631,6 +632,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [readers-stall-the-core, readers-stop-a-pause, readers-stop-a-lift](readers-stall-the-core.md)
 - [ready-but-not-writable](ready-but-not-writable.md)
 - [ready-then-503](ready-then-503.md)
+- [reboot-in-a-change](reboot-in-a-change.md)
 - [reboot-in-a-cut-drops-renewal](reboot-in-a-cut-drops-renewal.md)
 - [rebuilt-node-drops-allowed](rebuilt-node-drops-allowed.md)
 - [A rebuilt node erased its backup's allows](rebuilt-node-erases-backups-allows.md)

@@ -27,6 +27,7 @@ final class FinalReceipts {
   private final Finality finality;
   private final MarkReceipts marks;
   private final ReceiptQueue receipts;
+  private final WantedPages wanted;
   private final Map<Integer, Question> questions = new TreeMap<>();
 
   FinalReceipts(
@@ -36,13 +37,15 @@ final class FinalReceipts {
       Gossip gossip,
       Finality finality,
       MarkReceipts marks,
-      ReceiptQueue receipts) {
+      ReceiptQueue receipts,
+      WantedPages wanted) {
     this.machine = machine;
     this.pages = pages;
     this.gossip = gossip;
     this.finality = finality;
     this.marks = marks;
     this.receipts = receipts;
+    this.wanted = wanted;
     peers.on(MessageType.ASK_FINAL, AskFinal::read, this::onAsk);
   }
 
@@ -81,20 +84,26 @@ final class FinalReceipts {
   /**
    * Every proof of a log's past begins with its final head, so an honest disk must have the way
    * down from it. Too few witnesses have said so of this head, so this seat keeps the pages itself.
+   * It fetches those that gossip no longer has.
    */
   private void standInForWitnesses(int log, Head proved, Question question) {
-    long number = finality.finalHead(log).number() + 1;
-    while ((number = pages.shelf().firstMissing(log, number)) <= proved.number()) {
-      Page page = gossip.heardPage(log, number);
-      if (page == null
-          || !page.head().equals(finality.inMemory(log, number))
-          || machine.disk().failure() != null) {
+    long number = finality.finalHead(log).number();
+    int lacking = 0;
+    while ((number = pages.shelf().firstMissing(log, number + 1)) <= proved.number()) {
+      if (lacking == WantedPages.MAX_FOR_EACH_LOG || machine.disk().failure() != null) {
         return;
       }
-      pages.put(new StoredPage(page, List.of()));
-      number++;
+      Page page = gossip.heardPage(log, number);
+      if (page != null && page.head().equals(finality.inMemory(log, number))) {
+        pages.put(new StoredPage(page, List.of()));
+      } else {
+        wanted.add(new WantedPages.Wanted(log, number, this::keep));
+        lacking++;
+      }
     }
-    if (proved.equals(finality.inMemory(log, proved.number())) && pages.get(log, proved) != null) {
+    if (lacking == 0
+        && proved.equals(finality.inMemory(log, proved.number()))
+        && pages.get(log, proved) != null) {
       question.isSyncingPages = true;
       machine
           .disk()
@@ -102,6 +111,12 @@ final class FinalReceipts {
             question.isSyncingPages = false;
             finality.adopt(log, proved);
           });
+    }
+  }
+
+  private void keep(StoredPage stored) {
+    if (pages.get(stored.page().reporter(), stored.page().number()) == null) {
+      pages.put(stored);
     }
   }
 }

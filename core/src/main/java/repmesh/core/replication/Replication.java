@@ -119,9 +119,9 @@ public final class Replication {
     this.router = router;
     receipts = new ReceiptQueue(machine, router, membership, finality, kept);
     markReceipts = new MarkReceipts(finality, receipts);
-    finalReceipts =
-        new FinalReceipts(machine, peers, pages, gossip, finality, markReceipts, receipts);
     wanted = new WantedPages(self);
+    finalReceipts =
+        new FinalReceipts(machine, peers, pages, gossip, finality, markReceipts, receipts, wanted);
     holder =
         new Holder(
             machine.clock(),
@@ -441,13 +441,14 @@ public final class Replication {
 
   /**
    * Whether this seat may speak for its own log in a closing. A sealed mesh does not tell it where
-   * that ends after a reboot. But if the others that a row takes anyway could make a head final,
-   * one of them has every acknowledged page.
+   * that ends after a reboot. But the others that a row takes anyway include one of any that have
+   * stored a page, except among five seats.
    */
   public boolean mayCloseOwnLog() {
     var quorums = LogQuorums.of(membership.inForce());
+    int othersThatStored = Math.max(quorums.toProve(), COPIES) - 1;
     return recovery.isSettled()
-        || (recovery.seemsIntact() && quorums.toBeFinal(true) < quorums.toProve());
+        || (recovery.seemsIntact() && quorums.toProve() + othersThatStored > quorums.seats());
   }
 
   private boolean knowsLog() {

@@ -3,21 +3,22 @@ package repmesh.lab.scenario.rosters;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.sim.world.SimulatedMachine;
-import repmesh.testing.KnownBug;
 
 class RebootInAChangeTest {
-  @Test
-  @KnownBug("reboot-in-a-change")
-  void aMeshOfThreeWritesAgainIfItRebootsWhileALostSeatGetsANewKey() {
-    ScriptedMesh mesh = ScriptedMesh.started(3);
-    List<SimulatedMachine> staying = mesh.seats(0, 2);
-    mesh.seat(2).kill();
-    SimulatedMachine successor = mesh.world().rotateKey(mesh.seat(2));
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5})
+  void aSmallMeshWritesAgainIfItRebootsWhileALostSeatGetsANewKey(int seats) {
+    ScriptedMesh mesh = ScriptedMesh.started(seats);
+    List<SimulatedMachine> staying = mesh.seats(0, seats - 1);
+    mesh.seat(seats - 1).kill();
+    SimulatedMachine successor = mesh.world().rotateKey(mesh.seat(seats - 1));
     staying.forEach(SimulatedMachine::losePower);
-    mesh.start(List.of(mesh.seat(0), mesh.seat(1), successor));
+    mesh.start(Stream.concat(staying.stream(), Stream.of(successor)).toList());
     staying.forEach(mesh::publishRosterAt);
     mesh.pass(30_000);
 
