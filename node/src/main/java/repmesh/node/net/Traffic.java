@@ -29,12 +29,15 @@ final class Traffic {
   /** Queued, on a link or for one, and not yet handed to a socket. */
   long heldOutBytes;
 
+  /** See {@link Network#hurry}. */
+  boolean isHurried;
+
   /** Liars can send urgent frames on all their links at once. */
   boolean hasRoomForUrgentReads() {
     return bytesIn - bytesInAtLastTurn < 3L * TURN_BYTES;
   }
 
   boolean hasReadEnoughForATurn() {
-    return bytesIn - bytesInAtLastTurn >= TURN_BYTES;
+    return bytesIn - bytesInAtLastTurn >= (isHurried ? TURN_BYTES / 8 : TURN_BYTES);
   }
 }
