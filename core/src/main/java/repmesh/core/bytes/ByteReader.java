@@ -147,6 +147,11 @@ public final class ByteReader {
     return Arrays.copyOfRange(bytes, at - length, at);
   }
 
+  public void copyTo(byte[] target, int from, int length) {
+    skip(length);
+    System.arraycopy(bytes, at - length, target, from, length);
+  }
+
   public void skip(int length) {
     require(length <= remaining(), "cut short");
     at += length;

@@ -1,5 +1,6 @@
 package repmesh.core.certification;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,6 +62,10 @@ final class Ballot {
 
   void raise(long nowMillis) {
     raisedMillis = Math.max(raisedMillis, nowMillis);
+  }
+
+  int loadAhead(IntList seats) {
+    return vouchers.loadAhead(seats);
   }
 
   IntStream voters() {

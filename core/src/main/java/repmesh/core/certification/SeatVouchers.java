@@ -2,6 +2,7 @@ package repmesh.core.certification;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,24 +18,32 @@ import repmesh.core.log.Heartbeat;
 final class SeatVouchers {
   record Voucher(Heartbeat heartbeat, SeatSupport support) {}
 
-  /** By seat, the sum of its vouchers. */
-  private @Nullable SeatSupport[] supports;
+  /** By seat, side by side in the cache: the sum of its vouchers, and its newest heartbeat. */
+  private @Nullable Object[] pairs;
 
-  private @Nullable Heartbeat[] newest;
   private final Int2ObjectMap<List<Voucher>> several = new Int2ObjectOpenHashMap<>(1);
 
   SeatVouchers(int seats) {
-    supports = new SeatSupport[seats];
-    newest = new Heartbeat[seats];
+    pairs = new Object[2 * seats];
   }
 
   IntStream seats() {
-    return IntStream.range(0, supports.length).filter(seat -> supports[seat] != null);
+    return IntStream.range(0, pairs.length / 2).filter(seat -> pairs[2 * seat] != null);
   }
 
   SeatSupport supportOf(int seat) {
-    SeatSupport support = seat < supports.length ? supports[seat] : null;
-    return support == null ? SeatSupport.NONE : support;
+    return 2 * seat < pairs.length && pairs[2 * seat] instanceof SeatSupport support
+        ? support
+        : SeatSupport.NONE;
+  }
+
+  int loadAhead(IntList seats) {
+    int count = 0;
+    for (int i = 0; i < seats.size(); i++) {
+      int at = 2 * seats.getInt(i);
+      count += at < pairs.length && pairs[at] != null ? 1 : 0;
+    }
+    return count;
   }
 
   /** Only of one of the {@link #seats}. */
@@ -42,7 +51,8 @@ final class SeatVouchers {
     List<Voucher> all = several.get(seat);
     return all != null
         ? all
-        : List.of(new Voucher(Objects.requireNonNull(newest[seat]), supportOf(seat)));
+        : List.of(
+            new Voucher((Heartbeat) Objects.requireNonNull(pairs[2 * seat + 1]), supportOf(seat)));
   }
 
   /** False if nothing of it is new, or if the seat would then need more heartbeats. */
@@ -52,13 +62,12 @@ final class SeatVouchers {
     if (before.covers(support)) {
       return false;
     }
-    if (seat >= supports.length) {
-      supports = Arrays.copyOf(supports, 2 * seat + 1);
-      newest = Arrays.copyOf(newest, supports.length);
+    if (2 * seat >= pairs.length) {
+      pairs = Arrays.copyOf(pairs, 4 * seat + 2);
     }
     if (support.covers(before)) {
       several.remove(seat);
-      supports[seat] = support;
+      pairs[2 * seat] = support;
     } else {
       var all = new ArrayList<>(of(seat));
       all.removeIf(older -> support.covers(older.support));
@@ -67,9 +76,9 @@ final class SeatVouchers {
         return false;
       }
       several.put(seat, all);
-      supports[seat] = before.and(support);
+      pairs[2 * seat] = before.and(support);
     }
-    newest[seat] = heartbeat;
+    pairs[2 * seat + 1] = heartbeat;
     return true;
   }
 }

@@ -3,6 +3,7 @@ package repmesh.core.gossip;
 import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.List;
 import repmesh.core.bytes.Hash;
 import repmesh.core.log.Page;
 import repmesh.core.roster.Reporter;
@@ -44,6 +45,9 @@ final class HeardIndex {
   private long[] stamps = {};
   private long[] pages = {};
 
+  @SuppressWarnings("unused") // It keeps the compiler from dropping the loads.
+  private long loaded;
+
   long millis(int reporter, Stamp stamp) {
     int at = reporter * STAMPS + stamp.ordinal();
     return at < stamps.length ? stamps[at] : NEVER;
@@ -76,6 +80,17 @@ final class HeardIndex {
       pages[at + 3] = hash.c();
       pages[at + 4] = hash.d();
     }
+  }
+
+  /** For {@link #hasJustHeard}. */
+  void loadAhead(List<ItemRef> refs) {
+    long sum = 0;
+    for (int i = 0; i < refs.size(); i++) {
+      ItemRef ref = refs.get(i);
+      int at = placeOf(ref.reporter(), ref.number()) + 2;
+      sum += millis(ref.reporter(), Stamp.NEWEST) + (at < pages.length ? pages[at] : 0);
+    }
+    loaded = sum;
   }
 
   /** A short cut for nearly all that is offered: true only if the item would tell nothing new. */

@@ -140,6 +140,7 @@ final class Partner {
     wanted.offeredOn(question.askedMillis);
     roundTripMillis = clock.uptimeMillis() - question.uptimeMillis;
     var salt = new Salt(offer.nonce());
+    holdings.logs().index().loadAhead(offer.refs());
     for (ItemRef ref : offer.refs()) {
       if (!holdings.lacks(ref, salt) || refill.takesOver(peer, ref)) {
         refill.heardBy(peer, ref);

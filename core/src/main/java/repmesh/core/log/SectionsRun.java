@@ -42,16 +42,21 @@ public final class SectionsRun {
 
   private byte[] readPieces(ByteReader in, int length) {
     ByteReader.require(length <= in.remaining() + MOST_COPIED_BYTES, "cut short");
-    var next = ByteBuffer.allocate(length);
-    for (int room = MOST_COPIED_BYTES;
-        next.put(in.raw(in.upTo(next.remaining()))).hasRemaining(); ) {
+    var next = new byte[length];
+    for (int at = 0, room = MOST_COPIED_BYTES; ; ) {
+      int plain = in.upTo(length - at);
+      in.copyTo(next, at, plain);
+      at += plain;
+      if (at == length) {
+        return next;
+      }
       int from = in.upTo(last.length);
-      int copied = in.upTo(Math.min(room, Math.min(next.remaining(), last.length - from)));
+      int copied = in.upTo(Math.min(room, Math.min(length - at, last.length - from)));
       ByteReader.require(copied >= Long.BYTES, "a piece is too short");
-      next.put(last, from, copied);
+      System.arraycopy(last, from, next, at, copied);
+      at += copied;
       room -= copied;
     }
-    return next.array();
   }
 
   /** There is one place for each hash code, so bytes that are made to collide only go plain. */

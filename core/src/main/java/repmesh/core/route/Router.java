@@ -100,6 +100,9 @@ public final class Router {
   /** The seat that brought the last answer by a detour. */
   private int lastNeighbour;
 
+  @SuppressWarnings("unused") // It keeps the compiler from dropping the loads.
+  private int loaded;
+
   public Router(
       Machine machine,
       Peers peers,
@@ -257,6 +260,11 @@ public final class Router {
   /** Those nodes are about to be answered. */
   public void loadAhead(IntList askers) {
     tagged.loadAhead(askers);
+    Cells cells = cells();
+    int ownCell = ownCell();
+    for (int i = 0; i < askers.size(); i++) {
+      loaded += cells.witness(ownCell, askers.getInt(i));
+    }
   }
 
   /** A round of receipts goes to most of the cell, so the bundle that waits shares its packets. */
