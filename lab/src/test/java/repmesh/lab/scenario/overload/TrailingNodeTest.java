@@ -21,13 +21,13 @@ import repmesh.lab.sim.world.SimulatedMachine;
 import repmesh.lab.sim.world.Watcher;
 
 /**
- * Nodes with too little CPU to keep up. In each second a prefix is blocked, and ten seconds later
- * it is lifted, by clears of which the first came at its block.
+ * Nodes with too little CPU to keep up. In each second a prefix is blocked, and twenty seconds
+ * later it is lifted, by clears of which most are ten seconds old.
  */
 class TrailingNodeTest {
   private static final int SEATS = 16;
   private static final int QUORUM = 4;
-  private static final int HELD_SECONDS = 10;
+  private static final int HELD_SECONDS = 20;
 
   private final ScriptedMesh mesh = ScriptedMesh.started(SEATS);
   private final SimulatedMachine late = mesh.seat(SEATS - 1);
@@ -51,7 +51,7 @@ class TrailingNodeTest {
   void aNodeThatCannotKeepUpBlocksAndLiftsWithinThreeSeconds(double shareOfItsNeed) {
     slowDown(late, shareOfItsNeed);
 
-    load(30);
+    load(35);
 
     assertThat(late.meshCore().isPartial()).as("set-up").isTrue();
     assertOnTime(3_000);
@@ -114,8 +114,8 @@ class TrailingNodeTest {
     for (int end = seconds + more; seconds < end; seconds++) {
       post(mesh.seats(0, QUORUM), Kind.ATTACK, attacker(seconds), 100);
       accusedMillis.put(attacker(seconds), mesh.world().nowMillis());
-      if (seconds >= 1) {
-        post(mesh.seats(QUORUM, 2 * QUORUM - 1), Kind.CLEAR, attacker(seconds - 1), 100);
+      if (seconds >= HELD_SECONDS / 2) {
+        post(mesh.seats(QUORUM, 2 * QUORUM - 1), Kind.CLEAR, attacker(seconds - HELD_SECONDS / 2), 100);
       }
       if (seconds >= HELD_SECONDS) {
         Prefix cleared = attacker(seconds - HELD_SECONDS);
