@@ -30,7 +30,7 @@ Seed 14 found [a start behind a queue](bugs/start-behind-a-queue.md). After that
 |---|---|---|
 | 20, 40, 95, 195, 255, 380, 421 | A roster waits, or nodes cannot write | reboot-in-a-change, which needs no overload. Only the first four were traced |
 | 181 | After a suspension of 2 s, a block outlasts its hold by 6 s. It is marked `stale` | The doubt includes the delay of the keepers' answers, which was 4.5 s. A node cannot tell on which way they waited, and takes the reading that keeps the block. The judge excuses only the suspension |
-| 352 | A `stale` node drops a certified block, while rosters change | late-certificate-dropped. It was cut off, and completed the certificate 8 s after its claim, when the others had closed the term without it. The new seat made it no quorum. Closers cannot tell a claim that W seats endorse from one that only their own few do |
+| 352 | A `stale` node drops a certified block, while rosters change | [late-certificate-dropped](bugs/late-certificate-dropped.md) |
 | 431 | Most nodes' time is 16 s behind. One that kept the time is `stale`, and lifts late | [A slow clock](bugs/slow-clock-leads-a-start.md). Fixed |
 | 339, 443, 471 | A 503, a node that is `stale` 20 s after the heal, and a roster that waits | Not traced |
 
@@ -42,5 +42,9 @@ Of 151 seeds from 8100000 on, with 5 founders on `514f5c06`, four failed:
 | 50 | A retired key's log is read without its last page | The page was signed as the key was retired, and never acknowledged. The judge demands it, since it spread to three disks after the seal |
 | 68 | A roster waits | Not traced |
 | 121 | A node that starts enforces a quorum whose accuser has been retired. It says `stale` | It had vouched for it just before, so another node may have its certificate. The judge knows nothing of [recalled votes](../docs/protocol/certificates.md) |
+
+After the fixes of the time, the first 130 of those ran again, on other paths. One failed, by late-certificate-dropped.
+
+Without overload, `--scenario long-sleep --nodes 5` fails seeds 8200014 and 8200019, before those fixes and after. In both the only keepers were suspended unawares for over 10 minutes, and the mesh goes on by their time. A `fresh` node then shows as `local` a block whose certificate is overdue by the real time, or one that has ended by it. By reading, that is [the limit of unreported suspensions](../docs/limits.md#time-and-rosters), which the judge does not excuse there.
 
 In an earlier form of the scenario, two connected nodes of 76 differed on a lift for 10 s. That run was not kept.

@@ -470,6 +470,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [larger-side-fresh, split-quorum: fresh nodes lacked an acknowledged block](larger-side-fresh.md)
 - [last-renewal-lost](last-renewal-lost.md)
 - [last-witness-punished](last-witness-punished.md)
+- [late-certificate-dropped](late-certificate-dropped.md)
 - [A pause at a retirement left a log without an end](late-farewell-bars-log.md)
 - [late-logged-verdict-not-local](late-logged-verdict-not-local.md)
 - [late-page-doubles-retry](late-page-doubles-retry.md)
