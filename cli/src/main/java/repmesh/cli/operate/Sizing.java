@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import repmesh.core.gossip.PagePace;
 import repmesh.core.host.Timing;
 import repmesh.core.log.EvidenceBudget;
 import repmesh.core.log.HeapBudget;
@@ -49,7 +50,9 @@ final class Sizing {
 
   Sizing(int seats, double rate, long pageGapMillis) {
     this.rate = rate;
-    pageMillis = pageGapMillis > 0 ? pageGapMillis : Timing.pageMillis(seats);
+    var pace = new PagePace(() -> seats, () -> 0);
+    pace.set(pageGapMillis);
+    pageMillis = pace.stretched(Timing.pageMillis(seats));
     roster =
         Roster.found(
             new Charter("sizing", List.of(key(-1)), 1),

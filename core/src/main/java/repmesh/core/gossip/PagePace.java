@@ -1,5 +1,6 @@
 package repmesh.core.gossip;
 
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import repmesh.core.host.Timing;
 import repmesh.core.log.Allowance;
@@ -9,24 +10,27 @@ public final class PagePace {
   /** Two heartbeats still come within the time for which a silent seat is awaited. */
   public static final long MOST_SET_MILLIS = 2 * Timing.HEARTBEAT_MILLIS;
 
+  private final IntSupplier seats;
   private final LongSupplier congestedMillis;
   private long setMillis;
 
   /** {@code congestedMillis} is the gap that a late mesh keeps, or 0 if it keeps up. */
-  public PagePace(LongSupplier congestedMillis) {
+  public PagePace(IntSupplier seats, LongSupplier congestedMillis) {
+    this.seats = seats;
     this.congestedMillis = congestedMillis;
   }
 
   /**
-   * The operator's gap between pages, or 0 for the usual one. A longer one saves CPU and makes
-   * blocks later, so set it only where nodes lack a whole core: journal/page-keys.md.
+   * The operator's gap between pages, or 0 to go by the mesh's size. A longer one saves CPU and
+   * makes blocks later, so set it only where nodes lack a whole core: journal/page-keys.md.
    */
   public void set(long gapMillis) {
     setMillis = gapMillis;
   }
 
+  /** The operator's gap, or else the least that a mesh of this size can afford. */
   public long setMillis() {
-    return setMillis;
+    return setMillis > 0 ? setMillis : Timing.affordableGapMillis(seats.getAsInt());
   }
 
   /** A heartbeat waits for longer than a page, or each long gap would cost two signatures. */
@@ -41,7 +45,8 @@ public final class PagePace {
 
   /** The usual gap, or else the one that is set, unless the mesh is late. */
   public long stretched(long usualMillis) {
-    return Math.max(setMillis > 0 ? setMillis : usualMillis, congestedMillis.getAsLong());
+    long calmMillis = setMillis > 0 ? setMillis : Math.max(usualMillis, setMillis());
+    return Math.max(calmMillis, congestedMillis.getAsLong());
   }
 
   public long pageMillis(Allowance allowance) {

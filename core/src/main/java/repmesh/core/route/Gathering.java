@@ -17,7 +17,7 @@ public final class Gathering {
   private long quietUntilMillis;
   private long usedMillis;
 
-  /** The gap between pages that the operator has set, or 0. */
+  /** {@code setGapMillis} is the gap between pages that the operator or the mesh's size has set. */
   public Gathering(long setGapMillis) {
     this.setGapMillis = setGapMillis;
   }

@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
+import repmesh.core.gossip.PagePace;
 import repmesh.core.host.Signatures;
 import repmesh.core.host.Tagging;
 import repmesh.core.roster.Cells;
@@ -39,6 +40,9 @@ final class RigSeats {
   final int node;
 
   /** The {@code page_gap_ms} of every seat. */
+  final long configuredGapMillis;
+
+  final PagePace pace;
   final long setGapMillis;
 
   private final List<Sensor> sensors;
@@ -59,8 +63,11 @@ final class RigSeats {
       List<Ed25519> keys,
       int node,
       Collusion collusion,
-      long setGapMillis) {
-    this.setGapMillis = setGapMillis;
+      long configuredGapMillis) {
+    this.configuredGapMillis = configuredGapMillis;
+    pace = new PagePace(directory.roster()::seatCount, () -> 0);
+    pace.set(configuredGapMillis);
+    setGapMillis = pace.setMillis();
     this.directory = directory;
     this.sensors = sensors;
     this.keys = keys;

@@ -121,7 +121,7 @@ final class SharedCore implements AutoCloseable {
             new ThreadWorker(),
             Runtime.getRuntime().maxMemory() / 2);
     core = new MeshCore(machine, Rules.DEFAULT, roster, null, new Unheeded());
-    core.pace().set(cast.setGapMillis);
+    core.pace().set(cast.configuredGapMillis);
     sections = core.sections();
     term = core.term();
   }
