@@ -69,13 +69,6 @@ final class BlockPool {
     return block;
   }
 
-  /** A new block that holds the same. */
-  int copyOf(int block) {
-    int copy = take();
-    System.arraycopy(slab(block), offset(block), slab(copy), offset(copy), 1 << blockBits);
-    return copy;
-  }
-
   /** All but its first int reads as zero from now on. */
   void free(int block) {
     taken--;

@@ -7,9 +7,6 @@ import java.util.Arrays;
  * Each shard's verdicts that no seal has taken yet, in the order of their arrival. An entry is a
  * link and a packed verdict. The link is the number of its record's entry before, or if there is
  * none, the record's complement. Each shard numbers its entries, and the numbers wrap.
- *
- * <p>A shard always writes to the same block, its <b>open</b> one, which is copied when it is full.
- * So filing writes to two megabytes, and not all over the pool.
  */
 final class Tails {
   static final int ENTRY_BYTES = 8;
@@ -24,7 +21,7 @@ final class Tails {
   private final int[][] blocks = new int[PrefixTable.SHARDS][];
   private final int[] firsts = new int[PrefixTable.SHARDS];
 
-  /** Each shard's next entry, and its open block. They are apart, so that filing reads one line. */
+  /** Each shard's next entry, and its last block. They are apart, so that filing reads one line. */
   private final int[] ends = new int[2 * PrefixTable.SHARDS];
 
   private long total;
@@ -32,7 +29,7 @@ final class Tails {
   Tails() {
     Arrays.fill(blocks, IntArrays.EMPTY_ARRAY);
     Arrays.fill(firsts, FIRST_ENTRY);
-    Arrays.setAll(ends, i -> i % 2 == 0 ? FIRST_ENTRY : BlockPool.NONE);
+    Arrays.fill(ends, FIRST_ENTRY);
   }
 
   long total() {
@@ -53,7 +50,7 @@ final class Tails {
     for (int i = 0; i < count; i++) {
       int shard = PrefixTable.shardOf(hashes[i]);
       places[i] = 2 * (ends[2 * shard] & (SLOTS - 1));
-      lasts[i] = ends[2 * shard + 1];
+      lasts[i] = places[i] == 0 ? BlockPool.NONE : ends[2 * shard + 1];
     }
     return pool.touch(lasts, places, count);
   }
@@ -111,14 +108,12 @@ final class Tails {
     if (count == 0) {
       return;
     }
-    // An empty tail begins a new block.
+    // An empty tail keeps no block.
     boolean isEmptied = count == size(shard);
     int next = isEmptied ? (ends[2 * shard] + SLOTS - 1) & -SLOTS : firsts[shard] + count;
     int freed = indexOf(shard, next);
     for (int index = 0; index < freed; index++) {
-      if (blocks[shard][index] != ends[2 * shard + 1]) {
-        pool.free(blocks[shard][index]);
-      }
+      pool.free(blocks[shard][index]);
     }
     System.arraycopy(blocks[shard], freed, blocks[shard], 0, blocks[shard].length - freed);
     firsts[shard] = next & Integer.MAX_VALUE;
@@ -137,12 +132,8 @@ final class Tails {
   private int extend(int shard, int entry) {
     int index = indexOf(shard, entry);
     blocks[shard] = IntArrays.grow(blocks[shard], index + 1);
-    int open = ends[2 * shard + 1] == BlockPool.NONE ? pool.take() : ends[2 * shard + 1];
-    ends[2 * shard + 1] = open;
-    if (index > 0) {
-      blocks[shard][index - 1] = pool.copyOf(open);
-    }
-    blocks[shard][index] = open;
-    return open;
+    blocks[shard][index] = pool.take();
+    ends[2 * shard + 1] = blocks[shard][index];
+    return blocks[shard][index];
   }
 }
