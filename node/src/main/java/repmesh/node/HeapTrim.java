@@ -22,10 +22,10 @@ public final class HeapTrim {
   private static final int GARBAGE_ONE_IN = 4;
 
   /** Most of a large heap is evidence, which has no references to walk. */
-  private static final long MOST_GARBAGE_BYTES = 128 << 20;
+  private static final long MOST_GARBAGE_BYTES = 256 << 20;
 
   /** The young heap at its largest, and a little more. A share of the evidence would lie idle. */
-  private static final long MOST_FREE_BYTES = 200 << 20;
+  private static final long MOST_FREE_BYTES = 600 << 20;
 
   private static final String LEAST_FREE = "MinHeapFreeRatio";
   private static final String MOST_FREE = "MaxHeapFreeRatio";
