@@ -113,10 +113,7 @@ final class BlockOrigins {
     if (origin.renewedMillis() == NEVER) {
       return origin.isStated() || !policy.liftsAll(claimed.millis());
     }
-    long earliestMillis =
-        tallies.attackCompletedMillis(
-            claimed.prefix(), claimed.millis(), tallies.weights().bearOutBar());
-    return earliestMillis != NEVER && earliestMillis <= origin.renewedMillis();
+    return tallies.bearsOutAttackBy(claimed.prefix(), claimed.millis(), origin.renewedMillis());
   }
 
   /** Whether verdicts that have come or gone since it was found may change what it does. */

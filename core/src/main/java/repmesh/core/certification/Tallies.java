@@ -105,6 +105,12 @@ final class Tallies {
     return evidence.attackCompletedMillis(prefix, fromMillis, weights, bar);
   }
 
+  /** Whether the accusations from one time to the other have a quorum that is borne out. */
+  boolean bearsOutAttackBy(Prefix prefix, long fromMillis, long untilMillis) {
+    return evidence.isAttackCompleteBy(
+        prefix, fromMillis, untilMillis, weights, weights.bearOutBar());
+  }
+
   /** A later quorum would not do: under 21% nobody renews it, so its block would end early. */
   boolean bearsOutAttack(Prefix prefix, long quorumMillis, long nowMillis) {
     long bar = weights().bearOutBar();

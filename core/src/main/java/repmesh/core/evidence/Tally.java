@@ -132,6 +132,20 @@ final class Tally {
     return slide(verdicts.size() - 1, -1, weights, bar).millis();
   }
 
+  /** Whether that stamp is {@code untilMillis} at the latest. It mostly takes no sorting. */
+  boolean isCompleteBy(int record, long fromMillis, long untilMillis, Weights weights, long bar) {
+    if (untilMillis - fromMillis >= lifeMillis) {
+      long completedMillis = completedMillis(record, fromMillis, weights, bar);
+      return completedMillis != NEVER && completedMillis <= untilMillis;
+    }
+    open(record, weights);
+    while (sum < bar && reader.readMore(fromMillis)) {
+      verdicts.dropAfter(untilMillis, counted);
+      countNew(weights);
+    }
+    return sum >= bar && counted > 0;
+  }
+
   /** Stops reading once it has {@code enough}, from as many sites as a watch needs. */
   Live live(int record, long nowMillis, Weights weights, long enough) {
     open(record, weights);

@@ -58,6 +58,17 @@ final class VerdictBuffer {
     System.arraycopy(votes, count, votes, 0, size);
   }
 
+  /** Drops those that are stamped after that time, but for so many of the first. */
+  void dropAfter(long millis, int first) {
+    int kept = first;
+    for (int i = first; i < size; i++) {
+      stamps[kept] = stamps[i];
+      votes[kept] = votes[i];
+      kept += stamps[i] <= millis ? 1 : 0;
+    }
+    size = kept;
+  }
+
   void resize(int next) {
     size = next;
   }

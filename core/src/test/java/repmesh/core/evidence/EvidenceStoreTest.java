@@ -231,6 +231,11 @@ class EvidenceStoreTest {
         assertThat(packed.hasAttackSince(prefix, since, weights, bar))
             .isEqualTo(attackMillis >= since);
       }
+      long completed = packed.attackCompletedMillis(prefix, from, weights, bar);
+      for (long until : List.of(completed - 1, completed, from + LIFE_MILLIS - 1, now)) {
+        assertThat(packed.isAttackCompleteBy(prefix, from, until, weights, bar))
+            .isEqualTo(completed != NEVER && completed <= until);
+      }
       assertThat(highestInLife(visitor -> store.forEachVerdict(prefix, visitor), from))
           .isEqualTo(highestInLife(visitor -> lists.forEachVerdict(prefix, visitor), from));
     }
