@@ -25,7 +25,7 @@ public final class HeapTrim {
   private static final long MOST_GARBAGE_BYTES = 256 << 20;
 
   /** The young heap at its largest, and a little more. A share of the evidence would lie idle. */
-  private static final long MOST_FREE_BYTES = 600 << 20;
+  private static final long MOST_FREE_BYTES = 200 << 20;
 
   private static final String LEAST_FREE = "MinHeapFreeRatio";
   private static final String MOST_FREE = "MaxHeapFreeRatio";
