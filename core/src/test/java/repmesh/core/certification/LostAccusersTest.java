@@ -41,7 +41,7 @@ class LostAccusersTest {
   @ValueSource(booleans = {false, true})
   void aNodeThatMissedTheCertificateKeepsTheBlockIfTheRosterComesFirst(boolean isRetired) {
     var story = new Story(7, 1);
-    story.mesh.filter((_, _, frame) -> !MessageType.of(frame).name().contains("CLAIM"));
+    story.mesh.filter((_, _, frame) -> !String.valueOf(MessageType.of(frame)).contains("CLAIM"));
     story.say(Kind.ATTACK, TARGET, 0, 2);
     story.mesh.await(2_000, () -> Story.awaitsCertificate(story.mesh.node(6)));
     story.mesh.cut(seat -> seat == 6);
@@ -54,7 +54,7 @@ class LostAccusersTest {
     story.mesh.run(20_000);
 
     story.mesh.filter(
-        (_, to, frame) -> to != 6 || MessageType.of(frame).name().contains("MEMBERSHIP"));
+        (_, to, frame) -> to != 6 || String.valueOf(MessageType.of(frame)).contains("MEMBERSHIP"));
     story.mesh.heal();
     story.await(node -> node.core().roster().roster().version() == (isRetired ? 2 : 1));
     story.mesh.run(1_000);
