@@ -791,6 +791,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [total-counts-are-added](total-counts-are-added.md)
 - [true-proof-fails: the proof of a renewed block named its first accusers](true-proof-fails.md)
 - [tunnelled-records-count-as-proof](tunnelled-records-count-as-proof.md)
+- [two-closings](two-closings.md)
 - [two-exporters-one-address](two-exporters-one-address.md)
 - [A wiped sponsor gave a guest's place twice](two-guests-one-place.md)
 - [two-interfaces-double-tries](two-interfaces-double-tries.md)
@@ -822,6 +823,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [An upgrade shortened blocks](upgrade-shortens-blocks.md)
 - [An upgrade after new keys waited for every seat](upgrade-stale-after-new-keys.md)
 - [upgrade-stays-stale: no way out for a block that came during the stop](upgrade-stays-stale.md)
+- [version-6-needs-every-seat, upgrade-237feffb-wiped, upgrade-drops-acknowledged-lift](upgrades-that-stay-open.md)
 - [use-window-forgets](use-window-forgets.md)
 - [verify-ignores-threshold](verify-ignores-threshold.md)
 - [verify-skips-a-mark](verify-skips-a-mark.md)
