@@ -13,6 +13,7 @@ public final class PagePace {
   private final IntSupplier seats;
   private final LongSupplier congestedMillis;
   private long setMillis;
+  private long startingMillis;
 
   /** {@code congestedMillis} is the gap that a late mesh keeps, or 0 if it keeps up. */
   public PagePace(IntSupplier seats, LongSupplier congestedMillis) {
@@ -26,6 +27,11 @@ public final class PagePace {
    */
   public void set(long gapMillis) {
     setMillis = gapMillis;
+  }
+
+  /** The least gap while the node starts, or 0 once it has. */
+  public void setStarting(long gapMillis) {
+    startingMillis = gapMillis;
   }
 
   /** The operator's gap, or else the least that a mesh of this size can afford. */
@@ -43,10 +49,10 @@ public final class PagePace {
     return Math.max(0, stretched(0) + Timing.TICK_MILLIS - Timing.HEARTBEAT_MILLIS);
   }
 
-  /** The usual gap, or else the one that is set, unless the mesh is late. */
+  /** The usual gap, or else the one that is set, unless the node starts or the mesh is late. */
   public long stretched(long usualMillis) {
     long calmMillis = setMillis > 0 ? setMillis : Math.max(usualMillis, setMillis());
-    return Math.max(calmMillis, congestedMillis.getAsLong());
+    return Math.max(calmMillis, Math.max(startingMillis, congestedMillis.getAsLong()));
   }
 
   public long pageMillis(Allowance allowance) {
