@@ -19,4 +19,6 @@ It is encoded as one more listed page, with no hash. An earlier node takes that 
 
 **Cost.** Until the operator gives that word, the lone survivor takes no posts, as before. The log of an author that never returns has no known end, like a lost seat's. Its entries are read by range, and to force again takes in what a holder brings back. A node that restarts in the same term waits for that author's word again.
 
-**Test.** `ClosingCoversTest.theLogOfAnAuthorThatIsDownHasNoKnownEndUntilItIsBack`, `norAfterRestartsAndNewKeysOnEmptyDisks` and `aLoneSurvivorsLogDoesNotEndWhereALaggingOneLeftIt`, and the case of this name. A forced roster among nodes of two versions was not run.
+**Test.** `ClosingCoversTest.theLogOfAnAuthorThatIsDownHasNoKnownEndUntilItIsBack`, `norAfterRestartsAndNewKeysOnEmptyDisks` and `aLoneSurvivorsLogDoesNotEndWhereALaggingOneLeftIt`, and the case of this name.
+
+**Beside nodes of `514f5c06`.** The case was played with those in two seats of seven, and in five. The roster took effect, and every node gave 503 while the guest was down. With two, all read the whole log once it was back. With five, its log stayed a 503 until they were upgraded. With at most f upgraded seats, the others can overrule those and give the short 200, which was not played.
