@@ -101,8 +101,8 @@ class TrailingNodeTest {
 
   /** What has not come yet counts until now. */
   private List<Long> delays(Map<Prefix, Long> dueMillis, Map<Prefix, Long> doneMillis) {
-    return dueMillis.keySet().stream()
-        .map(it -> doneMillis.getOrDefault(it, mesh.world().nowMillis()) - dueMillis.get(it))
+    return dueMillis.entrySet().stream()
+        .map(it -> doneMillis.getOrDefault(it.getKey(), mesh.world().nowMillis()) - it.getValue())
         .toList();
   }
 
@@ -115,7 +115,11 @@ class TrailingNodeTest {
       post(mesh.seats(0, QUORUM), Kind.ATTACK, attacker(seconds), 100);
       accusedMillis.put(attacker(seconds), mesh.world().nowMillis());
       if (seconds >= HELD_SECONDS / 2) {
-        post(mesh.seats(QUORUM, 2 * QUORUM - 1), Kind.CLEAR, attacker(seconds - HELD_SECONDS / 2), 100);
+        post(
+            mesh.seats(QUORUM, 2 * QUORUM - 1),
+            Kind.CLEAR,
+            attacker(seconds - HELD_SECONDS / 2),
+            100);
       }
       if (seconds >= HELD_SECONDS) {
         Prefix cleared = attacker(seconds - HELD_SECONDS);
