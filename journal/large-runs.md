@@ -22,6 +22,7 @@
 13. **1,000 nodes on the defaults,** on the best 200 of those machines, with outages if the budget holds them. Run 7 failed only at its slowest nodes. Does hearing the votes first cure that?
 14. **Two small machines, 10 nodes.** The mesh is now planned for the machines that have reported, so that none is waited for. Does that sequence work unattended, and bring back each node's log and metrics?
 15. **500 nodes on 72 machines,** at `514f5c06`. Its fixes sync before each vote, and size claims and answers by the link. None has met more than 50 real nodes, and a hundred fill 32 cores. Did they add work that grows with the mesh? And where does an item's time go among real peers, where it costs 250 µs and not the rig's 95?
+16. **500 nodes on 60 machines,** at `d486afbd`, whose machines are about as full as those of 1,000 would be. Does asking for certificates end the tail on really slow machines, where all threads of all nodes starve alike? That is to be known before 1,000 are paid for.
 
 ## Method
 
