@@ -772,6 +772,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [The status failed at a wiped node that had kept a guest's log](status-500-for-unknown-guest.md)
 - [steady-blocks-raise-surge-alert: missing samples passed for quiet ones](steady-blocks-raise-surge-alert.md)
 - [stop-drops-last-verdicts](stop-drops-last-verdicts.md)
+- [stop-warns-of-a-chore](stop-warns-of-a-chore.md)
 - [stopped-sensors-undo-lift-since](stopped-sensors-undo-lift-since.md)
 - [strangers-cut-bouncers](strangers-cut-bouncers.md)
 - [suspension-guess](suspension-guess.md)

@@ -19,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import repmesh.node.logbook.CapturedLog;
 
 class FileDiskTest {
   @TempDir Path folder;
@@ -162,6 +163,23 @@ class FileDiskTest {
 
     assertThat(tasks).hasSize(1);
     assertThatThrownBy(tasks.getFirst()::run).isInstanceOf(InternalError.class).hasCause(bug);
+  }
+
+  @Test
+  void aChoreThatAStopCutsShortGivesNoWarning() throws IOException {
+    var lines = new CapturedLog();
+    FileDisk.Chore failing =
+        () -> {
+          throw new IOException("planted by the test");
+        };
+    var disk = FileDisk.openWithoutChores(folder, Runnable::run, Sizes.REAL, new Drive());
+    try (disk) {
+      disk.attempt(failing, lines.logbook(() -> 0));
+      assertThat(lines.take()).singleElement().asString().contains("cannot tidy");
+    }
+
+    disk.attempt(failing, lines.logbook(() -> 0));
+    assertThat(lines.take()).isEmpty();
   }
 
   @Test
