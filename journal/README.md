@@ -118,7 +118,7 @@ Folders:
 - [A late mesh signs less often](congestion.md)
 - [A late node reads before it asks](late-node.md)
 - [A node that starts under load](starting-under-load.md)
-- [A restart of 1,000 nodes](restart-of-a-thousand.md)
+- [A restart of 1,000 nodes](restart-of-a-thousand.md): *partly replaced by [slow-start](slow-start.md)*
 - [A slow node among 3,000](slow-node-at-size.md)
 - [Logs on nodes that are short of CPU](slow-holders.md)
 - [The simulator starves seats of CPU and of bandwidth](simulated-overload.md)
@@ -129,6 +129,7 @@ Folders:
 **Speed**
 
 - [Cold code on crowded cores](crowded-cores.md)
+- [From a start to the first watermark](slow-start.md)
 - [How many pages a mesh signs](pages-a-second.md): *partly replaced by [claims-in-flight](claims-in-flight.md) and [congestion](congestion.md)*
 - [Making one node keep up with 3,000 seats](three-thousand-seats.md)
 - [Many nodes on few cores](small-nodes.md)

@@ -1,6 +1,6 @@
 # A restart of 1,000 nodes
 
-*Status: stands. Subject: overload.*
+*Status: partly replaced by [slow-start](slow-start.md). Subject: overload.*
 
 ## The problem
 

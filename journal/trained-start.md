@@ -39,7 +39,7 @@ C2 takes about 10 s for all the trained methods, and they then save a fifth. A s
 
 The chosen one starts as cheaply as no profiles, and is a tenth short of the eager one after a minute. A count of calls also follows the mesh's size by itself: among 1,000 the path of an item is due after 7 s.
 
-**C2 runs at a niceness of 10** (`CompilerPriority`). On full cores it then took 0.9 s of a restart's first 20, where it took 2.3, and caught up afterwards. A gain in time to `fresh` was not shown by itself. It does nothing under a CPU quota. The JVM's own flag would lower the quick compiler too.
+**C2 runs at a niceness of 10** (`CompilerPriority`). On full cores it then took 0.9 s of a restart's first 20, where it took 2.3, and caught up afterwards. A gain in time to `fresh` was not shown by itself. Among 100 nodes on 32 cores, one run with a niceness of 19 had a p99 of 1.7 s, against 2.3. It does nothing under a CPU quota. The JVM's own flag would lower the quick compiler too.
 
 ## The rehearsal
 
@@ -52,9 +52,11 @@ A JVM records one process, and the rig's node meets no real peer, guest or wipe.
 | 32 seats in one process | 56 | Poor: the mesh took 17 to 21 s to be `fresh`, and starved C2 |
 | 7 seats and 3 guests (**chosen**) | 47 | As good as the rig's among eight. Within a tenth in the rig |
 
-`./repmesh demo` no longer makes a cache, since its nodes optimise nothing. Tests start their nodes without one, as before, but for the package's.
+On half a core of a full machine it took 120 s, and still made a cache. `./repmesh demo` no longer makes a cache, since its nodes optimise nothing. Tests start their nodes without one, as before, but for the package's.
 
 The JVM compares the class path in order, and expands `lib/*` in the file system's. So both launchers sort it. Otherwise a copied checkout or an installed package could lose its cache.
+
+Among 500 real nodes, with others' changes too, C2 then took 0.13 core in the first 30 s of load and 0.03 later.
 
 ## What failed
 
