@@ -294,6 +294,7 @@ Folders:
 - [Reading the changed tests again](reading-the-changed-tests-again.md)
 - [Reading the changed tests and limits](reading-the-changed-tests.md)
 - [Reading the tests a third time](reading-the-tests-a-third-time.md)
+- [Reading the tests of the speed work](reading-the-tests-of-the-speed-work.md)
 - [Trying to break the last changes, and reading the tests a fourth time](reading-the-tests-a-fourth-time.md)
 
 **Documents**
