@@ -23,6 +23,7 @@ final class Tallies {
   private record PastTerm(Weights weights, long endMillis) {}
 
   private final List<PastTerm> pastTerms = new ArrayList<>();
+  private final RecentQuorums recent = new RecentQuorums();
   private final Rules rules;
   private final EvidenceStore evidence;
 
@@ -89,6 +90,7 @@ final class Tallies {
       pastTerms.add(new PastTerm(weights, missedMillis == NEVER ? nowMillis : missedMillis));
     }
     weights = next;
+    recent.clear();
     evidence.weigh(next);
   }
 
@@ -105,10 +107,16 @@ final class Tallies {
     return evidence.attackCompletedMillis(prefix, fromMillis, weights, bar);
   }
 
+  /** The evidence has just raised its alert for an attack quorum of that time. */
+  void foundAttack(Prefix prefix, long quorumMillis) {
+    recent.add(prefix, quorumMillis, evidence.newestAttackMillis(prefix), evidence.overdrafts());
+  }
+
   /** Whether the accusations from one time to the other have a quorum that is borne out. */
   boolean bearsOutAttackBy(Prefix prefix, long fromMillis, long untilMillis) {
-    return evidence.isAttackCompleteBy(
-        prefix, fromMillis, untilMillis, weights, weights.bearOutBar());
+    return recent.hasWithin(prefix, fromMillis, untilMillis, evidence.overdrafts())
+        || evidence.isAttackCompleteBy(
+            prefix, fromMillis, untilMillis, weights, weights.bearOutBar());
   }
 
   /** A later quorum would not do: under 21% nobody renews it, so its block would end early. */

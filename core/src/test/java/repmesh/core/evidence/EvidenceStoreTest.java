@@ -232,6 +232,7 @@ class EvidenceStoreTest {
             .isEqualTo(attackMillis >= since);
       }
       long completed = packed.attackCompletedMillis(prefix, from, weights, bar);
+      assertThat(packed.newestAttackMillis(prefix)).isGreaterThanOrEqualTo(completed);
       for (long until : List.of(completed - 1, completed, from + LIFE_MILLIS - 1, now)) {
         assertThat(packed.isAttackCompleteBy(prefix, from, until, weights, bar))
             .isEqualTo(completed != NEVER && completed <= until);
