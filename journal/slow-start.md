@@ -43,18 +43,18 @@ It showed what no profile had. **The mesh congested itself in its first seconds.
 |---|---|
 | Before | 29; 30; 29 |
 | The replay does not wait for the time | 28; 27; 26 |
-| A starting node keeps three gaps | 20; 19; 21 |
-| **Both** | **18; 18; 18** |
+| **A starting node keeps three gaps** | **20; 19; 21** |
+| Both | 18; 18; 18 |
 
 - **The slow start** lasts until the node is whole or has the mesh's watermark. To keep it until `fresh`, or at 1.5 s, gave the same on the first seed. In a mesh with CPU to spare it cost nothing: 9 and 9 s, against 9 and 10.
   Its price is that a restarted node's own posts wait up to 1.5 s for their page for some seconds, or for as long as it starts cut off.
-- **The replay** uses the seconds in which a node waits for most seats' clocks. The spool's thread reads only 48 MB ahead of it, so the gain should grow with the age of the evidence. That was not measured.
+- **The early replay was taken out again** (`53601243`, and then "Replay the spool only once the time is known"). It used the seconds in which a node waits for most seats' clocks, and gained 2 s. But after a restart of all, a page that every node had saved and marked then never turned final: `StolenKeyTest.ifTheNodesHaveSavedItThatPageTurnsFinalToo`. Why is not traced. Its gain should grow with the age of the evidence, since the spool's thread reads only 48 MB ahead.
 
 The harness had to make the usual gap of the slow start 400 ms too, since among 32 seats it is 128. **Neither change has been timed on real nodes by itself.**
 
 ## What stands in the way
 
-- **The JVM's start comes on top:** 3 s of CPU, and 5 to 7 s where machines are full. So by this model a restart of 1,000 takes about 24 s, and misses the promise by 4.
+- **The JVM's start comes on top:** 3 s of CPU, and 5 to 7 s where machines are full. So by this model a restart of 1,000 takes about 26 s, and misses the promise by 6.
 - **Steps that cannot overlap.** A seat states no ceiling time while it recalls a vote, and no watermark before its blocks are certified. Both keep `fresh` true.
 - **A few cold nodes in a warm mesh** get no longer gap, since they are under f. In the same model five of 32 had 2.5 times the work that they could do, and stayed `stale` for the 26 s that were watched.
 - **After a cut of 30% for 40 s,** 90% were `fresh` for good after 12 s, but one to three were still `stale` after 26. Repair then sent about as much as the refill. To let it wait for the refill was not tried.

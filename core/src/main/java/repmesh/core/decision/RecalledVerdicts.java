@@ -61,10 +61,9 @@ public final class RecalledVerdicts {
     firstRead = lastOnDisk + 1;
   }
 
-  /** While the time is not known, only the pages of earlier runs are heard. */
   public void heard(Page page) {
     if (page.reporter() == self
-        && (!clock.isKnown() || page.stampMillis() < startedMillis())
+        && page.stampMillis() < startedMillis()
         && (page.number() < firstRead || page.number() > lastOnDisk)) {
       refilled.add(page);
     }
@@ -92,9 +91,8 @@ public final class RecalledVerdicts {
     }
   }
 
-  /** A heard page is not read twice, so it waits for the time. */
   public boolean hasMore() {
-    return hasMoreOnDisk || (!refilled.isEmpty() && clock.isKnown());
+    return hasMoreOnDisk || !refilled.isEmpty();
   }
 
   /** Whether the log has live pages that neither the disk nor the refill has brought yet. */

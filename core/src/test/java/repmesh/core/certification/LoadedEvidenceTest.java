@@ -6,8 +6,6 @@ import static repmesh.core.certification.Story.TARGET;
 import java.util.Collections;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.evidence.SmallEvidence;
 import repmesh.core.host.Diagnostics;
 import repmesh.core.log.entry.Kind;
@@ -57,24 +55,8 @@ class LoadedEvidenceTest {
     node.start();
     story.awaitReady();
 
-    assertThat(replayed()).isEqualTo(2 * PAGES);
-    assertThat(support()).isEqualTo(0.2);
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {-3_600_000, 0, 3_600_000})
-  void theReplayDoesNotWaitForTheTimeNorGoByItsGuess(long clockErrorMillis) {
-    node.cutPower();
-    node.data().runs().files().clear();
-    node.stepClock(clockErrorMillis);
-    story.mesh.cut(seat -> seat == node.number());
-    node.start();
-    story.mesh.run(1_000);
-
-    assertThat(replayed()).isEqualTo(2 * PAGES);
-
-    story.mesh.heal();
-    story.awaitReady();
+    // Each log's last page comes from the vault.
+    assertThat(replayed()).isEqualTo(2 * (PAGES - 1));
     assertThat(support()).isEqualTo(0.2);
   }
 
