@@ -142,6 +142,7 @@ Folders:
 - [What a node costs among 3,000, at a long gap and a low rate](cost-among-3000.md)
 - [What a node costs once its evidence is full](aged-node.md)
 - [What a page costs, besides its signature, verdicts and votes](cost-of-a-page.md): *partly replaced by [trained-start](trained-start.md)*
+- [Where an item's microseconds go](cost-of-an-item.md)
 
 **Sensors**
 

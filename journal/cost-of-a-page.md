@@ -97,4 +97,4 @@ It is not the default. Training takes 90 s for each build, and tests start many 
 - **A spooled page repeats 222 bytes** that its signature carries. To leave them out would cost an RSA operation at each read.
 - **One receipt for all logs.** A seat could state its marks in its heartbeat, which every node checks anyway. That would end the route for receipts: 37, and a third of the packets. But a post would wait for a checkpoint, as on [the second path](two-ways-to-acknowledge.md).
 - **Netty and the JDK's TLS** take about 25 µs for a record that is written and one that is read, beside 15 in the kernel.
-- Loading a bundle's logs ahead, so that their cache misses overlap, was not tried.
+- Loading a bundle's logs ahead, so that their cache misses overlap, [saves about 3 µs](cost-of-an-item.md).
