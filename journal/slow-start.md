@@ -48,7 +48,7 @@ It showed what no profile had. **The mesh congested itself in its first seconds.
 
 - **The slow start** lasts until the node is whole or has the mesh's watermark. To keep it until `fresh`, or at 1.5 s, gave the same on the first seed. In a mesh with CPU to spare it cost nothing: 9 and 9 s, against 9 and 10.
   Its price is that a restarted node's own posts wait up to 1.5 s for their page for some seconds, or for as long as it starts cut off.
-- **The early replay was taken out again** (`53601243`, and then "Replay the spool only once the time is known"). It used the seconds in which a node waits for most seats' clocks, and gained 2 s. But after a restart of all, a page that every node had saved and marked then never turned final: `StolenKeyTest.ifTheNodesHaveSavedItThatPageTurnsFinalToo`. Why is not traced. Its gain should grow with the age of the evidence, since the spool's thread reads only 48 MB ahead.
+- **The early replay was taken out again** (`53601243`, and then "Replay the spool only once the time is known"). It used the seconds in which a node waits for most seats' clocks, and gained 2 s. But after a restart of all, a page that every node had saved and marked then never turned final: `StolenKeyTest.ifTheNodesHaveSavedItThatPageTurnsFinalToo`. The replay had begun in the first tick, before `StoredLogs` knew which logs it holds, so the page never reached the vault. With the replay one tick later that test passed, but little else was run. Its gain should grow with the age of the evidence, since the spool's thread reads only 48 MB ahead.
 
 The harness had to make the usual gap of the slow start 400 ms too, since among 32 seats it is 128. **Neither change has been timed on real nodes by itself.**
 
