@@ -51,7 +51,7 @@ class TrailingNodeTest {
   void aNodeThatCannotKeepUpBlocksAndLiftsWithinThreeSeconds(double shareOfItsNeed) {
     slowDown(late, shareOfItsNeed);
 
-    load(35);
+    load(40);
 
     assertThat(late.meshCore().isPartial()).as("set-up").isTrue();
     assertOnTime(3_000);
@@ -64,7 +64,7 @@ class TrailingNodeTest {
     }
     slowDown(late, 0.3);
 
-    load(30);
+    load(40);
 
     assertOnTime(5_000);
   }
@@ -87,9 +87,9 @@ class TrailingNodeTest {
     AtomicInteger asked = Tampering.count(mesh.members(), MessageType.ASK_CERTIFICATES);
     mesh.members().forEach(it -> slowDown(it, shareOfTheirNeed));
 
-    load(30);
+    load(40);
 
-    assertThat(asked.get()).as("one in five seconds each").isLessThan(SEATS * 30 / 5);
+    assertThat(asked.get()).as("one in five seconds each").isLessThan(SEATS * 40 / 5);
     assertOnTime(ScriptedMesh.PROMISED_MILLIS);
   }
 
