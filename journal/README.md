@@ -116,13 +116,14 @@ Folders:
 **Overload**
 
 - [A late mesh signs less often](congestion.md)
+- [A late node goes by certificates](certificates-ahead.md)
 - [A late node reads before it asks](late-node.md)
 - [A node that starts under load](starting-under-load.md)
 - [A restart of 1,000 nodes](restart-of-a-thousand.md): *partly replaced by [slow-start](slow-start.md)*
 - [A slow node among 3,000](slow-node-at-size.md)
 - [Logs on nodes that are short of CPU](slow-holders.md)
 - [The simulator starves seats of CPU and of bandwidth](simulated-overload.md)
-- [Votes first](votes-first.md)
+- [Votes first](votes-first.md): *partly replaced by [certificates-ahead](certificates-ahead.md)*
 - [What outages cost a large mesh](outages-of-a-large-mesh.md)
 - [Why a mesh waited while CPU was idle](waiting-on-idle-cores.md)
 

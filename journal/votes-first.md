@@ -1,6 +1,6 @@
 # Votes first
 
-*Status: stands. Subject: overload.*
+*Status: partly replaced by [certificates-ahead](certificates-ahead.md). Subject: overload.*
 
 Among 1,000 real nodes, [70% of the time to block was the tail](where-the-time-goes.md#after-c96d9cdc): nodes on slow machines were 4 to 10 s behind. A block needs only its claim and W votes, so we changed the order of a late node's work.
 

@@ -365,6 +365,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [expired-ack: a 200 for a verdict that counted nowhere](expired-ack.md)
 - [An expired entry held up the replacement of a key](expired-entry-bars-roster.md)
 - [extra-debtor-frees-all](extra-debtor-frees-all.md)
+- [far-behind-blocks: a late node began blocks that the mesh had lifted, or skipped them](far-behind-blocks.md)
 - [fast-clock-drops-blocks](fast-clock-drops-blocks.md)
 - [fast-clock-frees-all-in-a-cut](fast-clock-frees-all-in-a-cut.md)
 - [feed-ends-allows-at-rebuilt-node](feed-ends-allows-at-rebuilt-node.md)

@@ -20,7 +20,7 @@ Bundles are then an eighth of that gap apart, up to 125 ms. Where `page_gap_ms` 
 
 **A late node hears votes first.** *Threat:* a block needs only its claim and W votes, but at a node that is short of CPU those wait behind the pages.
 *Rule:* once frames have waited for 250 ms, a node queues what a seat of its cell relays, unchecked. When that link has no more frames, it hears each author's newest heartbeat, and then the pages. Each tick takes one page of each queue in any case. To every other rule a queued page is unread.
-While new heartbeats wait, it tallies only in ticks and scores nothing. A node that is behind gives ticks about an eighth of its time: they are up to 375 ms apart, or 750 ms while heartbeats wait.
+While new heartbeats wait, it tallies only in ticks and scores nothing. A node that is behind gives ticks about an eighth of its time: they are up to 375 ms apart, or 2 s while heartbeats wait or it trails the mesh.
 *Exception:* it does so only while its newest certified claim is at most 10 s older than what it has read of W logs. If most seats report a delay over 0.75 s, that claim must be newer. Beyond 1 MiB of one relay, the oldest are read at once.
 *Code:* `gossip.Relayer`, `gossip.UnreadItems`. *Test:* `VotesFirstTest`.
 
