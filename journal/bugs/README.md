@@ -739,6 +739,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [silent-seat-bars-takeover: after many new keys, one silent seat hid the old logs' ends](silent-seat-bars-takeover.md)
 - [six-tabs](six-tabs.md)
 - [slices-miss-syn-flood](slices-miss-syn-flood.md)
+- [slow-backlog-makes-majority-stale](slow-backlog-makes-majority-stale.md)
 - [slow-catch-up-at-size: a node that had been slow for 15 s stayed stale for most of a minute](slow-catch-up-at-size.md)
 - [slow-clock-leads-a-start](slow-clock-leads-a-start.md)
 - [slow-clock-revives-local](slow-clock-revives-local.md)
