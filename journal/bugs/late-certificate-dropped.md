@@ -1,6 +1,6 @@
 # late-certificate-dropped
 
-**Open.**
+**Open.** A cure was built and taken out again.
 
 **Found by** the simulator's scenario `overload`, with 5 founders and no liars: seed 7900352 on `514f5c06`, and seed 8100022 after "Mark paused early blocks that may be older than the pause".
 
@@ -8,10 +8,37 @@
 
 **Cause.** The seats had endorsed the claim before their seal, and cuts held the votes up. A closer waits only briefly for certificates, so the closing lacked this one. The votes then came, and completed it. The new term keeps only what its closing has, since liars may own an earlier roster. Under the new roster the block was no quorum. The first seed was traced by its messages, and the second only by its events.
 
-| option, by reading | what it would leave |
-|---|---|
-| The closing takes what a closer has endorsed | W closers and W endorsers may share just one honest seat, whose word looks like a liar's |
-| A seat that has consented shows no new certificate until the term begins | The N − W seats that have not consented, as in the first seed |
-| A seat that was in step vouches in the new term for what it held, as for [recalled votes](../../docs/protocol/certificates.md) | Blocks that fewer than W seats held, as in the first seed |
+**Test.** `LateCertificatesTest`, expected to fail. One node gets the certificate and is cut off. The others then add seats, or retire its accusers.
 
-None was built.
+## The attempt
+
+It is the commit "Vote again on quorums that the last term left open", and the next one takes it out. It has no new message, and leaves the closing alone.
+
+As a term begins, each node looks at the last term's ballots, and recalls the quorums that may have a certificate somewhere, as [a seat does after a start](../../docs/protocol/certificates.md). The new term then claims and certifies them. A node that had the old certificate keeps the block until it is current, and by then has the new one. Nothing is recalled under a forced roster, or by a node that is over 10 s late.
+
+| recalled | seed 8100022 | the test's four growths | its retirement |
+|---|---|---|---|
+| nothing, as today | fails | fail | fails |
+| what W − f old seats have vouched for | passes | not run. The others hear two votes of three | not run. The same |
+| also a block that over f have, if no seat was retired | passes | pass | fails |
+
+Seed 7900352 had taken another path by then, and passes without a cure. With the last row, 8 more overload seeds, 27 seeds of nine scenarios of rosters, and about 30 classes of tests passed.
+
+**Why it is out.** Over f votes are all that a node can count on, since W signers of a certificate and W of a closing have no more in common. But f of those can be liars. Then one honest seat, whose evidence has 20%, makes all endorse a block that their own does not bear out. So liars could steer, which is worse than this bug.
+
+W − f votes are safe by the same argument as counting, since every seat would have counted them but for its seal. That row was run on the one seed only, and there was no time to run the suites on it. **It is the next step:** take the commit, and delete `vouchedByOverF` with its use. It leaves the blocks whose votes few have heard.
+
+**What failed on the way.**
+
+| attempt | why |
+|---|---|
+| Recall only what the evidence no longer *bears out* | Two of ten are 20%: every seat would endorse that, but none finds it, so none claims it. It has to be what the node has not *found* |
+| Let go by the rules for a start, unchanged (by reading) | Ceiling times from the last term's heartbeats would end the recall in its first tick, so only those from 2 s on count. And a quorum that is borne out, but that new rules refuse, would keep the mesh `stale`. So all go after 5 s |
+
+| other option, by reading | what it would leave |
+|---|---|
+| The closing takes what a closer has endorsed | W closers and W endorsers may share just one honest seat, whose word looks like a liar's. And earlier releases consent to no closing with an uncertified claim |
+| On over f votes, only a seat that endorsed it recalls it | Blocks that fewer than W new seats endorsed or still bear out |
+| A closer waits longer | A vote behind a cut never comes |
+| A seat that has consented shows no new certificate until the term begins | The N − W seats that have not consented, as in the first seed |
+| A seat vouches in the new term only for certificates that it held | Blocks that fewer than W seats held, as in the first seed |

@@ -14,7 +14,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.certification.SeatVouchers.Voucher;
-import repmesh.core.evidence.Stance;
 import repmesh.core.evidence.Weights;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.log.Sections;
@@ -121,24 +120,6 @@ final class Ballot {
 
   BitSet with(Backing backing, Roster roster) {
     return countBy(roster).with(backing);
-  }
-
-  /**
-   * As a roster ends: what is true, and the blocks that over f seats have vouched for, since a
-   * certificate's signers and a closing's have only so many in common. If seats have left, so few
-   * may be stolen keys, or have gone by their verdicts.
-   */
-  BitSet mayBeCertifiedBy(Roster ended, boolean haveSeatsLeft) {
-    BitSet mask = with(Backing.TRUE, ended);
-    BitSet few = countBy(ended).vouchedByOverF().get(0, claim.findingCount());
-    few.andNot(mask);
-    if (!haveSeatsLeft && !few.isEmpty()) {
-      List<Finding> findings = claim.findings();
-      few.stream()
-          .filter(i -> findings.get(i) instanceof Finding.Quorum it && it.stance() == Stance.ATTACK)
-          .forEach(mask::set);
-    }
-    return mask;
   }
 
   /** Whether each of those findings has been counted by seats that cannot all be liars. */

@@ -211,7 +211,7 @@ public final class FoundAttacks {
             : span.allows(certified.of(quorum.prefix()), quorum));
   }
 
-  @Nullable Found inEvidence(Prefix prefix) {
+  private @Nullable Found inEvidence(Prefix prefix) {
     Found found = due.get(prefix);
     return found != null ? found : renewals.get(prefix);
   }

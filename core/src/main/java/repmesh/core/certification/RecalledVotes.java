@@ -16,14 +16,13 @@ import repmesh.core.table.SaltedMap;
 import repmesh.core.time.MeshClock;
 
 /**
- * The quorums for which this seat {@linkplain SavedVotes vouched} before its start, or that the
- * last term has {@linkplain Ballots#takeLeftOpen left open}, and that have no certificate. Another
- * node may have shown one. So the seat enforces, claims and endorses them, and meanwhile makes
- * nobody fresh.
+ * The quorums for which this seat {@linkplain SavedVotes vouched} before its start, and has no
+ * certificate. Another node may have shown one. So the seat enforces, claims and endorses them, and
+ * meanwhile makes nobody fresh.
  *
  * <p>It lets go of all once too few seats can recall any for there to have been a certificate. And
  * once it has been whole for 5 s, of those that its evidence no longer bears out: the others could
- * never endorse them. Of a term's it then keeps none, since the new rules may refuse them.
+ * never endorse them.
  */
 final class RecalledVotes {
   /** A few rounds of votes, which leave a mesh that starts the time to be fresh. */
@@ -36,7 +35,6 @@ final class RecalledVotes {
   private final Map<Prefix, Finding.Quorum> attacks;
   private final Map<Prefix, Finding.Quorum> clears;
   private long wholeSinceMillis = Long.MAX_VALUE;
-  private long recalledByAllMillis = NEVER;
 
   RecalledVotes(
       CertifiedFindings certified,
@@ -57,13 +55,6 @@ final class RecalledVotes {
         .merge(
             quorum.prefix(), quorum, (one, other) -> one.millis() < other.millis() ? other : one);
     changed.accept(quorum.prefix());
-  }
-
-  /** Until the other seats have begun the term too, their ceiling times say nothing of it. */
-  void addLeftOpen(Finding.Quorum quorum) {
-    wholeSinceMillis = Long.MAX_VALUE;
-    recalledByAllMillis = clock.nowMillis() + Timing.SPREAD_MILLIS;
-    add(quorum);
   }
 
   boolean isEmpty() {
@@ -106,12 +97,11 @@ final class RecalledVotes {
     }
     long nowMillis = clock.nowMillis();
     wholeSinceMillis = freshness.isWhole() ? Math.min(wholeSinceMillis, nowMillis) : Long.MAX_VALUE;
-    if (freshness.haveTooFewLeftToCertify(recalledByAllMillis)) {
+    if (freshness.haveTooFewLeftToCertify()) {
       clear();
     } else if (nowMillis - wholeSinceMillis > REVIEW_MILLIS) {
       wholeSinceMillis = nowMillis;
-      boolean areLeftOpen = recalledByAllMillis != NEVER;
-      all().filter(it -> areLeftOpen || !isInEvidence.test(it)).toList().forEach(this::drop);
+      all().filter(isInEvidence.negate()).toList().forEach(this::drop);
     }
   }
 

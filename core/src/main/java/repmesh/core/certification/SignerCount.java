@@ -82,11 +82,6 @@ final class SignerCount {
     return enough;
   }
 
-  /** What an honest seat has vouched for. */
-  BitSet vouchedByOverF() {
-    return vouched.all.atLeast(roster.liarsAtMost() + 1);
-  }
-
   BitSet certified() {
     var certified = new BitSet();
     Backing.CERTIFYING.forEach(backing -> certified.or(with(backing)));

@@ -17,6 +17,7 @@ class LateCertificatesTest {
   /** Two of ten still bear the quorum out, though nobody finds it. Two of twelve do not. */
   @ParameterizedTest
   @CsvSource({"10, 1", "10, 5", "12, 1", "12, 6"})
+  @KnownBug("late-certificate-dropped")
   void aBlockStaysThoughItIsNoQuorumOfTheLargerRoster(int seats, int seed) {
     var story = new Story(5, seed);
     Roster next = story.mesh.founders().roster();
