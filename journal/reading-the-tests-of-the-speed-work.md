@@ -9,7 +9,7 @@ A model that wrote none of the code read the changes from `514f5c06` to `05cdade
 
 | check | what changed | verdict |
 |---|---|---|
-| `lab/planted` | Six more patches no longer apply: `acknowledge-before-fsync`, `put-the-fsync-off`, `current-on-one-answer`, `fresh-for-a-minute`, `fresh-on-the-word-of-the-absent` and `never-withdraw`. Four did not before: `block-at-some-nodes`, `end-blocks-late`, `never-renew` and `tally-on-old-weights` | **Lost, and not said.** These do not show now that the judges catch an early 200 or a false `fresh`, just where the code was rewritten. Whether the other 38 still compile was not tried |
+| `lab/planted` | Six more patches no longer apply: `acknowledge-before-fsync`, `put-the-fsync-off`, `current-on-one-answer`, `fresh-for-a-minute`, `fresh-on-the-word-of-the-absent` and `never-withdraw`. Four did not before: `block-at-some-nodes`, `end-blocks-late`, `never-renew` and `tally-on-old-weights` | **Lost, and not said.** These do not show now that the judges catch an early 200 or a false `fresh`, just where the code was rewritten. Whether the other 38 still compile was not tried. **All ten have since been refitted,** and the simulator catches nine. `block-at-some-nodes` now names `CERTIFIED_IS_NEVER_LOST`, which breaks before `CONNECTED_NODES_AGREE` can; `lift-at-some-nodes` still shows that one. **`never-withdraw` is not caught,** by `outgrown-roster` or `outgrown-liars`, and was not at `f155936a` either. Why was not traced |
 | `TrailingNodeTest`, `aa64ff1d` | The test is new, and its workload was then changed since it failed. Clears come 10 s after the attack, not 1, and the lift after 20 s, not 10 | **The reason is sound, but it is not as strict.** It awaits no 200, so an attack could be newer than its clears. But the run was not lengthened to match. Where every node is late, 5 lifts are old enough to miss the 10 s, and 15 were. 40 s of load would restore that. The limits are unchanged |
 | The rig's throttle, `ec91d2d9` | It pins its node to one core | **A milder fault.** By the commit, the core's thread had got only a fifth of the share, so the new form is nearer to what it claims. `RigIT` has the same limits, and no record says that it had failed. Figures from before, such as those of slow-catch-up-at-size, do not compare with later ones |
 | Two tests of `FeedCommandTest` | `SyslogSenderTest` wants the repeats to end after 3 minutes, not 5 s, and its shortest idle timeout is 3 s, not none | **Weaker, and justified:** the old end was the guess that [lost lines](syslog-delivery.md). Idle timeouts of 1 and 2 s should still work, and have no test |
