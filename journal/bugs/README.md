@@ -639,6 +639,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [rebuilt-node-drops-allowed](rebuilt-node-drops-allowed.md)
 - [A rebuilt node erased its backup's allows](rebuilt-node-erases-backups-allows.md)
 - [The old machine's backup undid a rebuilt node's allowlist](rebuilt-then-backup-loses-allows.md)
+- [recalled-quorum-escapes-a-pause](recalled-quorum-escapes-a-pause.md)
 - [recalled-vote-takes-any-origin](recalled-vote-takes-any-origin.md)
 - [`recover` was taken with nobody in reach](recover-alone-not-refused.md)
 - [`recover` did nothing](recover-does-nothing.md)

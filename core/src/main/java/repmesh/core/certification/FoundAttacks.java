@@ -154,6 +154,11 @@ public final class FoundAttacks {
     origins.follow(policy);
   }
 
+  /** What a pause goes by. A claim that states no origin begins its block with its turn. */
+  public long beganMillis(Prefix prefix, Found found) {
+    return found.origin.isStated() ? found.origin.beganMillis() : recalled.firstTurnMillis(prefix);
+  }
+
   /** The date of the last lift in force that has ended a block of the prefix, or NEVER. */
   public long liftedUntilMillis(Prefix prefix) {
     Interventions policy = origins.policy();

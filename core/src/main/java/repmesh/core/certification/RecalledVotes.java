@@ -34,6 +34,10 @@ final class RecalledVotes {
   private final Consumer<Prefix> changed;
   private final Map<Prefix, Finding.Quorum> attacks;
   private final Map<Prefix, Finding.Quorum> clears;
+
+  /** The first turn in which it vouched for each of the attacks. */
+  private final Map<Prefix, Long> turns;
+
   private long wholeSinceMillis = Long.MAX_VALUE;
 
   RecalledVotes(
@@ -48,9 +52,13 @@ final class RecalledVotes {
     this.changed = changed;
     attacks = new SaltedMap<>(salt);
     clears = new SaltedMap<>(salt);
+    turns = new SaltedMap<>(salt);
   }
 
-  void add(Finding.Quorum quorum) {
+  void add(Finding.Quorum quorum, long turnMillis) {
+    if (quorum.stance() == Stance.ATTACK) {
+      turns.merge(quorum.prefix(), turnMillis, Math::min);
+    }
     of(quorum.stance())
         .merge(
             quorum.prefix(), quorum, (one, other) -> one.millis() < other.millis() ? other : one);
@@ -74,6 +82,11 @@ final class RecalledVotes {
         : new FoundAttacks.Found(own.millis(), own.origin(), clock.nowMillis(), NEVER, 0);
   }
 
+  /** Or NEVER. */
+  long firstTurnMillis(Prefix prefix) {
+    return attacks.containsKey(prefix) ? turns.getOrDefault(prefix, NEVER) : NEVER;
+  }
+
   /** Since when some have waited for a certificate, or {@link Long#MAX_VALUE}. */
   long dueSinceMillis() {
     return isEmpty() ? Long.MAX_VALUE : NEVER;
@@ -93,6 +106,9 @@ final class RecalledVotes {
 
   void tick(Predicate<Finding.Quorum> isInEvidence) {
     if (isEmpty()) {
+      if (!turns.isEmpty()) {
+        turns.clear();
+      }
       return;
     }
     long nowMillis = clock.nowMillis();

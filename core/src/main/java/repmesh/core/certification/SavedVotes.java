@@ -5,8 +5,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -33,6 +33,7 @@ final class SavedVotes {
     BitSet noteSynced = new BitSet();
     BitSet pagesSynced = new BitSet();
     final List<Finding.Quorum> quorums = new ArrayList<>();
+    long turnMillis = Timing.NEVER;
     int slot = NO_SLOT;
     long lapseUptimeMillis;
 
@@ -85,8 +86,12 @@ final class SavedVotes {
     nextVoteInMillis = voteInMillis;
   }
 
-  /** Comes after the saved history. Of an earlier term, the closing has all that was certified. */
-  void load(long presentTerm, Consumer<Finding.Quorum> recall) {
+  /**
+   * Comes after the saved history. Of an earlier term, the closing has all that was certified.
+   *
+   * @param recall takes each quorum with the turn of its claim, or NEVER if the note lacks that
+   */
+  void load(long presentTerm, ObjLongConsumer<Finding.Quorum> recall) {
     term = presentTerm;
     byte[] saved;
     for (int slot = 0; (saved = keyDisk.load(nameOf(slot))) != null; slot++) {
@@ -97,8 +102,9 @@ final class SavedVotes {
         slots.set(slot);
         if (in.fixed64() == term) {
           in.list(Claim.MAX_FINDINGS, Finding::read).forEach(finding -> add(note, finding));
+          note.turnMillis = in.remaining() > 0 ? in.number() : Timing.NEVER;
         }
-        note.quorums.forEach(recall);
+        note.quorums.forEach(quorum -> recall.accept(quorum, note.turnMillis));
         ofEarlierRuns.add(note);
       }
     }
@@ -150,6 +156,7 @@ final class SavedVotes {
     List<Finding> findings = claim.findings();
     mask.stream().filter(i -> !note.asked.get(i)).forEach(i -> add(note, findings.get(i)));
     note.asked.or(mask);
+    note.turnMillis = claim.turnMillis();
     var asked = (BitSet) note.asked.clone();
     if (note.quorums.size() > quorumsBefore) {
       write(note);
@@ -186,6 +193,7 @@ final class SavedVotes {
     var out = new ByteWriter();
     out.fixed64(term);
     out.list(note.quorums, Finding::write);
+    out.number(note.turnMillis);
     keyDisk.save(nameOf(note.slot), out.toBytes());
   }
 

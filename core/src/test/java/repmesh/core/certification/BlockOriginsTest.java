@@ -5,6 +5,7 @@ import static repmesh.core.certification.Story.TARGET;
 import static repmesh.core.host.Timing.NEVER;
 
 import java.time.Instant;
+import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,6 +135,33 @@ class BlockOriginsTest {
     story.awaitReady();
 
     story.always(4_000, Story::blocks);
+  }
+
+  /** The quorum is too weak for a seat to find by itself, so only the notes tell of it. */
+  @Test
+  void aRecalledQuorumThatStatesNoOriginBeginsWithItsClaim() {
+    // A seat without any history enforces nothing until it is fresh.
+    story.say(Kind.ATTACK, Story.prefix(1), 0, 3);
+    story.mesh.run(3_000);
+    loseHonestClaims();
+    long quorumMillis = story.mesh.nowMillis();
+    accuseFrom(0);
+    pause();
+    story.mesh.node(1).post(null, new Entry(Kind.ATTACK, TARGET, Category.SCAN, 65));
+    story.mesh.run(700);
+    liar.awaitTurn();
+    story.mesh.filter((_, _, _) -> false);
+    claim(quorumMillis, Origin.UNSTATED);
+    story.mesh.run(500);
+    story.restartAll(0);
+    loseHonestClaims();
+
+    var shown = EnumSet.noneOf(State.class);
+    for (int step = 0; step < 240; step++) {
+      story.mesh.run(50);
+      story.honest().forEach(node -> shown.add(node.stateOf(TARGET)));
+    }
+    assertThat(shown).contains(State.PAUSED).doesNotContain(State.LOCAL);
   }
 
   @Test
