@@ -275,6 +275,10 @@ Folders:
 
 - [The most that f seats can cost within their quota](what-liars-cost.md)
 
+**Overload**
+
+- [Trying to break the speed work](trying-the-speed-work.md)
+
 **Sensors**
 
 - [The sensor, the enforcers and the console, tried again](edges-tried-again.md)

@@ -51,12 +51,14 @@ A tenth of the seats collude and are `--selfish`, and a guest joins for every fi
 | 13 | | 1,000 on the defaults | | | | **not run:** the budget was gone | |
 | 14 | `514f5c06` | 10, 2; 20 s | 0.26; 0.39 | 0.29 | 0.29 | kept, at the second try. In the first the copy took itself for out of date, and tried to build | 0.6 |
 | 15 | `514f5c06` | 500, 72 | 4.6; 9.7 | 2.7 | 0.69 | **broken:** 7 late blocks and 2 late lifts, at one `stale` node | 58 |
+| 16 | `d486afbd` | 500, 60 | 2.7; 4.4 | 2.6 | 0.44 | kept | 43 |
+| 17 | `7cd0dd55` | **1,000,** 200 | 2.2; 8.8 | 1.7 | 0.64 | **kept,** narrowly: the slowest block took 9.5 s | 199 |
 
 Counted from the 200, no breach of runs 2 and 4 was at a node that said `fresh`. That count is a lower bound: a node that takes over 3 s to give its status counts as not fresh. [Where run 4's time went](where-the-time-goes.md).
 
 Run 3's parts were lost: they were fetched together with every host's files, and exceeded the judge's share of that fetch. The judge's host is now fetched first, and alone. Run 4 was started on run 3's metrics, without its verdict.
 
-From run 5 on, nodes start with [a busy node's profiles](cost-of-a-page.md), which is not the default and saves a fifth of the CPU in the first minutes.
+From run 5 on, nodes start with [a busy node's profiles](cost-of-a-page.md), which save a fifth of the CPU in the first minutes. From run 16 on that is [the default](trained-start.md).
 
 ## What changed between runs 4 and 5
 
@@ -152,6 +154,27 @@ These are from the nodes of ten hosts. The load ends at second 102, and the rate
 - In the first 20 s of load the compilers took 258 mcore of 577, in spite of the trained profiles.
 
 Six nodes had a profiler. No machine was left out.
+
+## Runs 16 and 17: after the speed work
+
+Both had the default settings, and no machine was left out. Neither had an outage.
+
+**Run 16 repeats run 15,** with the same seed, on fewer and slower machines: 16% of their CPU was withheld, against 9%.
+
+| | run 15 | run 16 |
+|---|---|---|
+| p50; p99 at the last node, s | 4.6; 9.7 | 2.7; 4.4 |
+| at 99% of the nodes | 2.2; 4.4 | 2.1; 2.9 |
+| at the median node | 1.5; 2.7 | 1.2; 1.9 |
+| Cores of the mean node | 0.69 | 0.44 |
+| of which scoring, in mcore | 204 | 13 |
+| The slowest machine's certificate came after the median node's by, s | 3.4 | 1.4 |
+
+Many changes came between them, so this shows none alone. Their own pages do: [a late node](certificates-ahead.md), [chores](chores.md), [an item](cost-of-an-item.md), [an aged node](aged-node.md), [the profiles](trained-start.md) and [a start](slow-start.md).
+
+**Run 17 is the first of over 500 nodes to pass.** All were `fresh` 20 s after their start, and nine machines in ten after 15. One node said `stale` under load, for about a second. [Where its time went](where-the-time-goes.md#a-thousand-nodes-after-the-speed-work-7cd0dd55).
+
+Starting its 200 machines took 69 of its 199 core-hours, and the 52 s of waiting and auditing after the load took 23.
 
 ## What changed between runs 9 and 11
 

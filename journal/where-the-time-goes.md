@@ -4,7 +4,7 @@
 
 The main job at the largest size that could be run, before choosing what to speed up and after each big change. [The runs](large-runs.md) has the method, and `docs/benchmark.md` defines the tables.
 
-**[The last tables](#two-and-three-thousand-nodes-7f1aa480) are of 2,000 and 3,000 nodes, at a lower rate. The first two are of 1,000.** On the defaults a node among 3,000 wants over a core, and at most 2,048 cores can be had, of which tunnels, drivers and the kernel take a quarter. 300 nodes as crowded as 3,000 would be were already overloaded.
+**[The last table](#a-thousand-nodes-after-the-speed-work-7cd0dd55) is of 1,000 nodes, like the first two. Those of [2,000 and 3,000](#two-and-three-thousand-nodes-7f1aa480) are at a lower rate.** With pages 400 ms apart a node among 3,000 wants about a core, and at most 2,048 cores can be had, of which tunnels, drivers and the kernel take a quarter. 300 nodes as crowded as 3,000 would be were already overloaded.
 
 ## The limit
 
@@ -395,3 +395,103 @@ Cores of the mean node, by thread: core 0.535, disk 0.028, C2 CompilerThre 0.027
 
 - **Up to the 90%, the machines were busy, with a regression.** A node took 0.69 core, where run 5's took 0.33 at a longer gap. Of a profile's 617 mcore, 196 went to working out single confirmers' opinions again and again, which the fixes for liars had made dearer. Hearing relayed items took 85, and ticks 57.
 - **The tail is two thirds of the time, and was one machine.** Its host withheld 43% of the CPU, and it was last for 82% of the blocks. Its nodes heard a claim after 2 s, but had the certificate no sooner than their own tally.
+
+## A thousand nodes after the speed work: `7cd0dd55`
+
+[Run 17](large-runs.md#runs-16-and-17-after-the-speed-work), seed 9173, on 200 machines and the defaults. **Every promise was kept. The typical block took 2.2 s and the p99 8.8 s, which is 59 times [the limit](#the-limit) of 0.15 s.** At the median node they took 1.0 and 1.6 s, and at 99% of the nodes 1.4 and 2.4 s.
+
+| ms from when the deciding verdict was due | typical of 222 blocks: half of the nodes | 90% | the last | slowest 1% (3): half | 90% | the last |
+|---|--:|--:|--:|--:|--:|--:|
+| the deciding verdict is at its node's core | 65 |  |  | 46 |  |  |
+| its page is signed | 266 |  |  | 417 |  |  |
+| its page is synced and sent | 280 |  |  | 435 |  |  |
+| quorum found | 432 | 541 | 2081 | 603 | 1376 | 8407 |
+| claim heard | 540 | 587 | 1015 | 817 | 883 | 2556 |
+| endorsed | 541 | 628 | 2081 | 819 | 1192 | 8407 |
+| endorsement signed in a heartbeat | 771 | 955 | 2081 | 1067 | 1351 | 8407 |
+| certificate complete | 986 | 1020 | 2112 | 1369 | 1505 | 8407 |
+| `block` read by the driver | 992 | 1034 | 2150 | 1381 | 1541 | 8506 |
+
+Of all timed blocks, the typical took 2151 ms to the last node, and the p99 8800 ms. The typical verdict took 784 ms to be acknowledged, and the p99 1717 ms.
+
+| a node's time | mean | median | p90 | max |
+|---|--:|--:|--:|--:|
+| the core's thread: computing | 38.9% | 37.6% | 45.0% | 57.2% |
+| in the kernel, as to send and receive | 4.5% | 4.3% | 5.8% | 8.1% |
+| waiting for a CPU | 9.0% | 6.3% | 20.1% | 35.2% |
+| waiting for the disk | 0.0% | 0.0% | 0.0% | 0.0% |
+| idle, waiting for timers and peers | 47.6% | 50.9% | 58.8% | 64.9% |
+| all threads, in cores: computing | 0.544 | 0.527 | 0.642 | 0.798 |
+| in the kernel | 0.095 | 0.092 | 0.116 | 0.15 |
+| threads waiting for a CPU | 0.273 | 0.19 | 0.585 | 1.178 |
+| threads waiting for the disk | 0.097 | 0.068 | 0.251 | 0.764 |
+
+Cores of the mean node, by thread: core 0.435, worker 0.042, C2 CompilerThre 0.036, disk 0.035, api 0.024, GC Thread 0.019, disk-read 0.017, G1 Conc 0.013.
+
+| a host's time | mean | median | p90 | max |
+|---|--:|--:|--:|--:|
+| user | 37.5% | 36.3% | 45.7% | 54.4% |
+| system | 14.9% | 14.8% | 16.5% | 18.5% |
+| interrupts | 3.0% | 3.0% | 3.2% | 3.6% |
+| steal | 5.6% | 2.3% | 15.5% | 46.2% |
+| iowait | 1.6% | 1.6% | 1.9% | 2.7% |
+| idle | 37.4% | 39.8% | 48.4% | 59.7% |
+| a task waits for a CPU | 22.1% | 19.4% | 34.8% | 51.6% |
+| for the disk | 4.6% | 3.5% | 9.4% | 17.5% |
+| for memory | 0.0% | 0.0% | 0.0% | 0.0% |
+| driver, cores | 0.168 | 0.162 | 0.21 | 0.261 |
+| probe, µs | 1604.51 | 1564 | 1824 | 2369 |
+| nodes | 5 | 5 | 5 | 6 |
+
+| nodes most often last | of the blocks | ms behind the median node: found, claimed, certified, read | probe, µs | core computing | in the kernel | waiting for a CPU | threads on disk | own entries/s | Mbit/s in | out | struck, s | not fresh, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| sensor-466 | 13.1% | 1943, 17, 3099, 3178 | 1858 | 41.3% | 7.1% | 31.0% | 0.161 | 118 | 41.299 | 8.315 | 0 | 1.081 |
+| sensor-366 | 8.6% | 2131, 204, 1521, 1610 | 1722 | 32.0% | 6.4% | 35.2% | 0.667 | 165 | 34.72 | 8.918 | 0 | 0 |
+| sensor-167 | 6.3% | 1936, 36, 1376, 1397 | 1798 | 37.2% | 6.7% | 30.3% | 0.59 | 117 | 36.098 | 12.751 | 0 | 0 |
+| sensor-904 | 5.4% | 1541, 122, 1003, 1037 | 1931 | 42.1% | 7.3% | 29.7% | 0.339 | 213 | 37.698 | 11.378 | 0 | 0 |
+| sensor-363 | 5.0% | 2013, 312, 1383, 1399 | 1722 | 34.6% | 7.3% | 31.4% | 0.414 | 125 | 34.644 | 10.221 | 0 | 0 |
+| the median node |  |  | 1565 | 37.6% | 4.3% | 6.3% | 0.068 | 129 | 26.826 | 29.006 | 0 | 0 |
+
+| hosts most often last | of the blocks | ms behind the median node: found, claimed, certified, read | user | system | interrupts | steal | iowait | idle | a task waits for a CPU | for the disk | for memory | driver, cores | probe, µs | nodes |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| host 139 | 21.6% | 2009, 204, 1383, 1399 | 29.0% | 12.6% | 2.4% | 46.2% | 1.3% | 8.5% | 51.6% | 14.0% | 0.0% | 0.21 | 1722 | 5 |
+| host 37 | 16.7% | 1510, 44, 1037, 1040 | 31.8% | 12.5% | 2.3% | 44.2% | 1.6% | 7.5% | 49.0% | 17.5% | 0.0% | 0.221 | 1798 | 5 |
+| host 162 | 16.2% | 2079, 18, 2100, 2172 | 41.2% | 15.5% | 2.8% | 29.0% | 1.4% | 10.0% | 47.9% | 13.3% | 0.0% | 0.254 | 1858 | 5 |
+| host 122 | 10.8% | 1543, 115, 1003, 1037 | 40.5% | 15.2% | 2.9% | 30.7% | 1.4% | 9.4% | 48.2% | 13.3% | 0.0% | 0.207 | 1931 | 5 |
+| host 22 | 9.9% | 1502, 48, 965, 963 | 29.8% | 13.0% | 2.6% | 45.2% | 1.2% | 8.3% | 50.0% | 13.9% | 0.0% | 0.201 | 1702 | 5 |
+| the median host |  |  | 36.3% | 14.8% | 3.0% | 2.3% | 1.6% | 39.8% | 19.4% | 3.5% | 0.0% | 0.162 | 1564 | 5 |
+
+| timed seconds | 0 | 10 | 20 | 30 | 40 | 50 |
+|---|--:|--:|--:|--:|--:|--:|
+| p50; p99 of the next ten, s | 3.6; 9.3 | 2.3; 4.6 | 2.4; 4.5 | 1.9; 2.7 | 2.0; 3.9 | 1.8; 2.7 |
+
+- **Up to the 90%, nodes wait on timers.** The median core's thread is idle half the time. Of the median node's 992 ms, the page waits 201 to be signed, the vote 230, and the certificate 215 for the later votes. Relaying and tallying take 152, and the claim 108. Congestion lengthened no gap beyond its 400 ms at the median node.
+- **The tail is half of the typical block's time, and five sixths of the p99.** Five machines of 200 were last for 75% of the blocks. Their hosts withheld 29% to 46% of the CPU.
+- **The p99 was set in the burst's first ten seconds,** when three of those hosts withheld 45% to 50%. It came within a second of breaking the promise: the slowest block took 9.5 s, and the slowest lift 9.4. The three late nodes whose metrics were read asked for certificates once or twice a second then. **Why the answers did not help for 7 s is not traced:** none of them had a profiler, and metrics were 10 s apart.
+- **A node is no cheaper than at `c96d9cdc`:** 0.64 core against 0.61. But that mesh had stretched its gap to as much as 1 s, and this one heard 2,355 pages a second.
+- These machines had 5.6% of their CPU withheld, and those of `c96d9cdc` 13.3%. That explains part of the gain. [Run 16](large-runs.md#runs-16-and-17-after-the-speed-work) passed among 500 with 16%.
+
+Of a profile's 590 mcore, from seven nodes:
+
+| part | mcore |
+|---|--:|
+| Hearing relayed items: of which signatures 32, and counting votes 24 | 141 |
+| Other frames: of which answering for finds and proofs 27 | 81 |
+| Ticks | 55 |
+| Tallying and scoring, and filing on the worker | 88 |
+| The sockets and TLS | 37 |
+| The disk | 39 |
+| The collector | 34 |
+| The optimising compiler | 36 |
+| All else | 79 |
+
+### The aims, and what stands in the way
+
+| aim | reached | in the way |
+|---|---|---|
+| 100 nodes on 32 cores: 1.5 s in every run | 1.55; 1.41; 1.47, [against 6.78; 3.83; 4.21](chores.md#the-result) | All nodes compile in the burst's first 20 s. Later the p99 is 1.0 to 1.15 |
+| A node among 1,000 on 0.25 core: 3 s | Blocks 2.2 to 4.0, lifts 2.6 to 3.7, [in four runs](certificates-ahead.md) | It asks only once it is 1.5 s late. Asking sooner took the CPU that a node needs to catch up |
+| On 0.1 core: 10 s | 6.5; 7.8; 21 | In the third, the node dialled all its links again, probably after one turn of over 5 s |
+| A node among 3,000 at half the CPU | In short runs 0.6 core at the new gap of 1 s, [against 1.0](chores.md) at 400 ms. That costs 0.7 s at the median | An item is [only 10% to 20% cheaper](cost-of-an-item.md). It waits for memory, the kernel and RSA |
+| 1,000 real nodes: 3 s | 8.8 s, with every promise kept | The slowest 1% of the nodes. Without them it is 2.4 s |
+| Twice the limit | The median node takes 6.6 times it | Three waits for a signed item, each about half a gap. Among 100, a gap of 300 ms [raised the p99](chores.md), since it takes more CPU |
