@@ -492,6 +492,20 @@ Of a profile's 590 mcore, from seven nodes:
 | 100 nodes on 32 cores: 1.5 s in every run | 1.55; 1.41; 1.47, [against 6.78; 3.83; 4.21](chores.md#the-result) | All nodes compile in the burst's first 20 s. Later the p99 is 1.0 to 1.15 |
 | A node among 1,000 on 0.25 core: 3 s | Blocks 2.2 to 4.0, lifts 2.6 to 3.7, [in four runs](certificates-ahead.md) | It asks only once it is 1.5 s late. Asking sooner took the CPU that a node needs to catch up |
 | On 0.1 core: 10 s | 6.5; 7.8; 21 | In the third, the node dialled all its links again, probably after one turn of over 5 s |
-| A node among 3,000 at half the CPU | In short runs 0.6 core at the new gap of 1 s, [against 1.0](chores.md) at 400 ms. That costs 0.7 s at the median | An item is [only 10% to 20% cheaper](cost-of-an-item.md). It waits for memory, the kernel and RSA |
+| A node among 3,000 at half the CPU | [62% of it](#one-node-among-3000-after-12-minutes), with every promise kept. Most of that is the longer gap, which doubles the typical block's time | An item is [only 10% to 20% cheaper](cost-of-an-item.md). It waits for memory, the kernel and RSA |
 | 1,000 real nodes: 3 s | 8.8 s, with every promise kept | The slowest 1% of the nodes. Without them it is 2.4 s |
 | Twice the limit | The median node takes 6.6 times it | Three waits for a signed item, each about half a gap. Among 100, a gap of 300 ms [raised the p99](chores.md), since it takes more CPU |
+
+## One node among 3,000, after 12 minutes
+
+`bench rig --nodes 3000 --warmup 40 --seconds 680 --seed 5531`, on the defaults. One run each, side by side on 16 EPYC cores each. Both kept every promise. The older one's rig ran late, which counts against its node.
+
+| | `f155936a`, pages 400 ms apart | `b7c8a738`, 1 s apart |
+|---|---|---|
+| Cores: the mean; the worst minute; the twelfth | 1.02; 1.16; 1.15 | 0.63; 0.77; 0.61 |
+| Blocks: p50; p99, s | 0.82; 1.89 | 1.64; 2.37 |
+| Lifts: p50; p99, s | 1.25; 2.42 | 2.15; 3.33 |
+| Peak MiB, still growing | 3,195 | 2,883 |
+| Mbit/s in, in the worst minute | 58 | 38 |
+
+**Half the CPU is missed, and a node that has the CPU blocks later than before.** The longer gap is for the slowest node: held to half a core, the rig's had a p99 of 2.3 s with it, and [6.8 s without](chores.md). No real mesh has run with this default, which applies above 1,200 seats.
