@@ -769,6 +769,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [stale-policy-passes-for-empty](stale-policy-passes-for-empty.md)
 - [stale-sampling-rate](stale-sampling-rate.md)
 - [stall-in-repair-ends-writes: a stall of 8 s during repair ended all writes until a restart](stall-in-repair-ends-writes.md)
+- [stand-in-loses-events](stand-in-loses-events.md)
 - [start-accuses-allowed](start-accuses-allowed.md)
 - [A node that started behind a queue took a time that was seconds behind](start-behind-a-queue.md)
 - [start-of-all-keeps-slow-time](start-of-all-keeps-slow-time.md)

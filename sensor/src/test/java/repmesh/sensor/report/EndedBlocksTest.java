@@ -54,6 +54,10 @@ class EndedBlocksTest {
   private final AtomicInteger polls = new AtomicInteger();
   private int port;
 
+  // Only the server's one thread uses these.
+  private String lastSentId = "";
+  private int sentEvents;
+
   EndedBlocksTest() throws IOException {
     node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     node.createContext("/", it -> answer(it, decision));
@@ -247,8 +251,13 @@ class EndedBlocksTest {
     }
   }
 
+  /** Like a node, it sends events again until a request names the last of them. */
   private void stream(HttpExchange exchange) throws IOException {
-    List<String> states = streams.poll();
+    if (lastSentId.equals(exchange.getRequestHeaders().getFirst("Last-Event-ID"))) {
+      streams.remove();
+      lastSentId = "";
+    }
+    List<String> states = streams.peek();
     var text = new StringBuilder();
     if (states == null) {
       emptyStreams.incrementAndGet();
@@ -257,10 +266,17 @@ class EndedBlocksTest {
         exchange.getResponseHeaders().add("Last-Event-ID", "0");
         exchange.getResponseHeaders().add("Resent-Events", String.valueOf(states.size() - 1));
       }
-      states.stream()
-          .filter(state -> !state.equals("resend"))
-          .map("id: a-1\ndata: {'prefix':'198.51.100.0/24','state':'%s'}\n\n"::formatted)
-          .forEach(text::append);
+      for (String state : states) {
+        if (!state.equals("resend")) {
+          lastSentId = "a-" + ++sentEvents;
+          text.append(
+              "id: %s\ndata: {'prefix':'198.51.100.0/24','state':'%s'}\n\n"
+                  .formatted(lastSentId, state));
+        }
+      }
+      if (text.isEmpty()) {
+        streams.remove();
+      }
     }
     answer(exchange, text.toString());
   }
