@@ -20,6 +20,9 @@ public final class Promises {
   /** That promise is for "over" so long, which a judge that looks all the time takes to be this. */
   public static final int SURELY_STALE_MILLIS = STALE_MILLIS + 500;
 
+  /** From the end of a fault until a node that it struck is fresh. */
+  public static final int RECOVERY_MILLIS = 20_000;
+
   private Promises() {}
 
   /** The most seats that are under a fifth. */

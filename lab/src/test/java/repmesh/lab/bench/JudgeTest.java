@@ -6,6 +6,7 @@ import static repmesh.core.log.entry.Kind.CLEAR;
 import static repmesh.lab.bench.Staged.APART;
 import static repmesh.lab.bench.Staged.LIAR;
 
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,7 @@ import repmesh.lab.bench.recording.Recording.Fate;
 import repmesh.lab.bench.recording.Recording.Outage;
 import repmesh.lab.bench.recording.Recording.Setback;
 import repmesh.lab.bench.recording.Recording.View;
+import repmesh.lab.traffic.Fault;
 import repmesh.lab.traffic.Label;
 import tools.jackson.databind.JsonNode;
 
@@ -89,14 +91,29 @@ class JudgeTest {
     run.showBut(4, true, 1_030);
     run.show(4, true, 30_000);
     run.notFresh.add(new Outage(3, 0, 90_000));
-    run.notFresh.add(new Outage(4, 11_500, 20_000));
+    run.notFresh.add(new Outage(4, 10_500, 20_000));
     assertBroken("late_blocks");
     assertThat(figure("at_fresh_nodes/late_blocks")).isEqualTo(1);
     assertThat(figure("at_fresh_nodes_from_200/late_blocks")).isEqualTo(1);
 
-    run.notFresh.add(new Outage(4, 20_500, 30_000));
+    run.notFresh.add(new Outage(4, 20_000, 30_000));
     assertBroken("late_blocks");
     assertThat(figure("at_fresh_nodes/late_blocks")).isZero();
+  }
+
+  @Test
+  void aFaultExcusesItsNodeForTwentySecondsOrUntilTheNextHasBeenOverForAsLong() {
+    accuse();
+    run.showBut(APART, true, 1_030);
+    run.show(APART, true, 40_000);
+    run.faults.add(new Fault(900, Fault.Action.KILL, List.of(APART), 5_000));
+    run.outages.add(new Outage(APART, 900, 39_000));
+    assertThat(run.judge(false).get("broken").toString())
+        .contains("1 of the nodes were not fresh 20 s after a fault");
+    assertThat(figure("late_blocks")).isEqualTo(1);
+
+    run.faults.add(new Fault(25_000, Fault.Action.KILL, List.of(1), 1_000));
+    assertKept();
   }
 
   @Test
@@ -269,7 +286,7 @@ class JudgeTest {
   }
 
   @Test
-  void aWipedNodeThatNeverTurnsFreshFailsTheRunButLiftsNothing() {
+  void aWipedNodeThatNeverTurnsFreshFailsTheRunAndOwesItsBlocks() {
     accuse();
     run.showEverywhere(true, 1_030);
     run.outages.add(new Outage(APART, 20_000, 30_000));
@@ -277,9 +294,10 @@ class JudgeTest {
     assertBroken("false_lifts");
 
     run.outages.set(0, new Outage(APART, 20_000, BlockTimeline.NEVER));
-    assertThat(figure("false_lifts")).isZero();
+    run.faults.add(new Fault(20_000, Fault.Action.WIPE, List.of(APART), 1_000));
+    assertThat(figure("false_lifts")).isEqualTo(1);
     assertThat(run.judge(false).path("ok").asBoolean()).isFalse();
-    assertThat(run.judge(false).path("broken").toString()).contains("never came back");
+    assertThat(run.judge(false).path("broken").toString()).contains("not fresh 20 s after");
   }
 
   @Test

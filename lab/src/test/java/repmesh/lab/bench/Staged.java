@@ -42,6 +42,7 @@ public final class Staged implements Trace {
   public static final String PREFIX = "198.51.100.0/24";
 
   final List<Outage> outages = new ArrayList<>();
+  final List<Fault> faults = new ArrayList<>();
   final List<Outage> notFresh = new ArrayList<>();
   final List<BlocksWhenFresh> blocksWhenFresh = new ArrayList<>();
   final List<Setback> setbacks = new ArrayList<>();
@@ -142,7 +143,13 @@ public final class Staged implements Trace {
 
   @Override
   public List<Fault> faults() {
-    return List.of();
+    return faults.isEmpty() ? outages.stream().map(this::faultOf).toList() : faults;
+  }
+
+  /** Unless a test gives the faults, each lasts until its node is fresh, or the run ends. */
+  private Fault faultOf(Outage outage) {
+    long millis = Math.min(outage.untilMillis(), lengthMillis()) - outage.fromMillis();
+    return new Fault(outage.fromMillis(), Fault.Action.KILL, List.of(outage.sensor()), millis);
   }
 
   @Override

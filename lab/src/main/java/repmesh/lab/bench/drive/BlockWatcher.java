@@ -36,16 +36,23 @@ final class BlockWatcher {
   private final int sensor;
   private final Dialer dialer;
   private final Sightings sightings;
+  private final FreshnessPoll freshness;
   private final RunClock clock;
   private final Executor background;
   private String lastId = RESEND_ID;
   private volatile boolean hasOpened;
 
   BlockWatcher(
-      int sensor, Dialer dialer, Sightings sightings, RunClock clock, Executor background) {
+      int sensor,
+      Dialer dialer,
+      Sightings sightings,
+      FreshnessPoll freshness,
+      RunClock clock,
+      Executor background) {
     this.sensor = sensor;
     this.dialer = dialer;
     this.sightings = sightings;
+    this.freshness = freshness;
     this.clock = clock;
     this.background = background;
   }
@@ -189,6 +196,7 @@ final class BlockWatcher {
       String state = data.required("state").asString();
       boolean isResent = RESEND_ID.equals(id);
       boolean isStale = data.required("stale").asBoolean();
+      freshness.event(sensor, isStale, nowMillis);
       lackedMillis = isStale ? lackedMillis : nowMillis;
       boolean isUndone = isResent && isStale && sightings.hasShown(sensor, prefix);
       long atMillis = isUndone ? openedMillis : nowMillis;

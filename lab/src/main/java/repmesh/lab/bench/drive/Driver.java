@@ -58,7 +58,7 @@ final class Driver implements AutoCloseable {
   private final Map<Sensor, Member> seats = new LinkedHashMap<>();
   private final RunClock clock = new RunClock();
   private final Problems problems = new Problems();
-  private final FreshnessPoll freshness = new FreshnessPoll(clock);
+  private final FreshnessPoll freshness = new FreshnessPoll();
   private final Sightings sightings;
   private final List<BlockWatcher> watchers = new ArrayList<>();
   private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
@@ -136,7 +136,7 @@ final class Driver implements AutoCloseable {
       faults.start(background);
       background.submit(() -> poll.run(background));
       for (Sensor seat : honestSeats()) {
-        background.submit(() -> freshness.follow(seat.number(), new Api(memberOf(seat))));
+        background.submit(() -> freshness.follow(seat.number(), new Api(memberOf(seat)), clock));
         background.submit(() -> milestones.follow(seat.number(), new Api(memberOf(seat))));
       }
       Future<?> sharing =
@@ -169,7 +169,8 @@ final class Driver implements AutoCloseable {
       int audited =
           audit(load, isAmongOthers || drivesAll() ? List.copyOf(seats.keySet()) : List.of());
       // The streams are still read, and a node that is no longer asked would pass for fresh.
-      var course = new Course(freshness.notFresh(), meter.costs(), meter.links(), time);
+      var course =
+          new Course(freshness.notFresh(clock.millis()), meter.costs(), meter.links(), time);
       // So that a late block can be traced to its node, and to what that node called itself.
       List<Outage> unwell = Stream.concat(outages.stream(), course.notFresh().stream()).toList();
       return new Recording(
@@ -222,7 +223,8 @@ final class Driver implements AutoCloseable {
   private void watch() {
     for (Sensor seat : honestSeats()) {
       var dialer = new Dialer(watching.next(), memberOf(seat));
-      watchers.add(new BlockWatcher(seat.number(), dialer, sightings, clock, background::submit));
+      watchers.add(
+          new BlockWatcher(seat.number(), dialer, sightings, freshness, clock, background::submit));
     }
     watchers.forEach(BlockWatcher::connect);
     clock.await(() -> watchers.stream().allMatch(BlockWatcher::hasOpened), OPENING_MILLIS);
@@ -236,7 +238,7 @@ final class Driver implements AutoCloseable {
   private void narrate() {
     for (long at = 0; at < trace.lengthMillis(); at += PROGRESS_MILLIS) {
       clock.sleepUntil(at);
-      int notFresh = freshness.notFreshNow();
+      int notFresh = freshness.notFreshNow(clock.millis()).size();
       progress.accept(
           "%d of %d s%s%s"
               .formatted(

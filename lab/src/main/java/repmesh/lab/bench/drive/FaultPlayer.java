@@ -181,7 +181,7 @@ final class FaultPlayer implements AutoCloseable {
     }
   }
 
-  /** Other faults may keep a node from recovering, so its time runs from the end of the last. */
+  /** Notes when the node is fresh, however late. The judge says how long that excuses it. */
   private void awaitRecovery(Sensor seat, long fromMillis) {
     long lastEndMillis = trace.faults().stream().mapToLong(Fault::endMillis).max().orElse(0);
     long faultsLeftMillis =
@@ -192,7 +192,6 @@ final class FaultPlayer implements AutoCloseable {
     boolean isBack = clock.await(isFresh, faultsLeftMillis + RECOVERY_MILLIS);
     if (!isBack) {
       problems.add(seat.name() + " was not fresh 2 minutes after the last fault");
-      // It is still out. To hold it to blocks now would report a slow node as a wrong one.
       isBack = clock.await(isFresh, Math.max(0, trace.lengthMillis() - clock.millis()));
     }
     outages.add(

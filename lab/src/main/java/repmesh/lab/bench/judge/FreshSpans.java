@@ -12,9 +12,6 @@ import repmesh.lab.bench.recording.Recording.Outage;
 
 /** When each node said that it was fresh. It explains a breach, and excuses none. */
 final class FreshSpans {
-  /** A node is asked once in this time, so it may have been stale for so long before it said so. */
-  private static final long POLL_MILLIS = 1_000;
-
   private final Map<Integer, List<Outage>> notFresh;
 
   FreshSpans(List<Outage> notFresh) {
@@ -28,7 +25,7 @@ final class FreshSpans {
   long first(int sensor, long fromMillis) {
     long atMillis = fromMillis;
     for (Outage span : notFresh.getOrDefault(sensor, List.of())) {
-      if (span.fromMillis() - POLL_MILLIS <= atMillis) {
+      if (span.fromMillis() <= atMillis) {
         atMillis = Math.max(atMillis, span.untilMillis());
       }
     }

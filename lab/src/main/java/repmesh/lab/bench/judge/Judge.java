@@ -201,14 +201,9 @@ public final class Judge {
     var problems = new Problems();
     gather(Recording::problems).forEach(problems::add);
     broken.addAll(problems.list());
-    long lost =
-        gather(Recording::outages).stream()
-            .filter(outage -> outage.untilMillis() == BlockTimeline.NEVER)
-            .map(Recording.Outage::sensor)
-            .distinct()
-            .count();
-    if (lost > 0) {
-      broken.add(lost + " of the nodes never came back, so their later blocks are not judged");
+    long overdue = outages.overdue().stream().map(Recording.Outage::sensor).distinct().count();
+    if (overdue > 0) {
+      broken.add(overdue + " of the nodes were not fresh 20 s after a fault");
     }
     if (terms.benchmark() && deliveries.unacknowledged() > 0) {
       broken.add(deliveries.unacknowledged() + " honest entries were never acknowledged");

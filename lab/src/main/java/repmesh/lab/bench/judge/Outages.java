@@ -13,22 +13,30 @@ import java.util.stream.LongStream;
 import repmesh.lab.bench.recording.Recording.Outage;
 import repmesh.lab.bench.recording.RunTerms;
 import repmesh.lab.reference.Promises;
+import repmesh.lab.traffic.Fault;
 import repmesh.lab.traffic.Sensor;
 import repmesh.lab.traffic.Trace;
 
-/** When each node was not connected: by a fault of its own, or because no majority was left. */
+/**
+ * When each node was not connected: by a fault of its own and for up to 20 s after it, or because
+ * no majority was left.
+ */
 final class Outages {
 
   record Span(long fromMillis, long untilMillis) {}
 
   private final List<Outage> own;
+  private final List<Outage> overdue;
   private final List<Span> meshWide;
   private final List<List<Span>> bySensor;
   private final List<Span> quorumOut;
   private final List<Span> quorumOutAndFewHonest;
 
   Outages(List<Outage> outages, Trace trace, double threshold) {
-    own = outages;
+    List<Fault> faults =
+        trace.faults().stream().sorted(Comparator.comparingLong(Fault::atMillis)).toList();
+    own = outages.stream().map(outage -> excused(outage, faults)).toList();
+    overdue = outages.stream().filter(outage -> !excused(outage, faults).equals(outage)).toList();
     int seats = trace.seatCount();
     List<Sensor> sensors = trace.sensors();
     int wideMajority = Promises.wideMajority(seats);
@@ -45,6 +53,23 @@ final class Outages {
     quorumOut = spansWhile(isQuorum);
     quorumOutAndFewHonest = spansWhile(isQuorum.and(leavesFewHonest));
     bySensor = IntStream.range(0, sensors.size()).mapToObj(this::spansOf).toList();
+  }
+
+  /** The outages that lasted longer than their faults excuse. */
+  List<Outage> overdue() {
+    return overdue;
+  }
+
+  /** A fault that comes while a node may still be recovering starts its time anew. */
+  private static Outage excused(Outage outage, List<Fault> faults) {
+    long dueMillis = outage.fromMillis();
+    for (Fault fault : faults) {
+      if (fault.atMillis() <= dueMillis) {
+        dueMillis = Math.max(dueMillis, fault.endMillis() + Promises.RECOVERY_MILLIS);
+      }
+    }
+    return new Outage(
+        outage.sensor(), outage.fromMillis(), Math.min(outage.untilMillis(), dueMillis));
   }
 
   /** The node's first outage that has not ended by the given time. */

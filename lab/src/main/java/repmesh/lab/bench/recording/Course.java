@@ -7,7 +7,8 @@ import repmesh.lab.bench.recording.Recording.Usage;
 /**
  * How a driver's nodes fared as the run went on. No promise is judged by it.
  *
- * @param notFresh the spans in which an honest node did not say fresh, asked once a second
+ * @param notFresh from an honest node's last word that it was fresh to its next, if it said
+ *     otherwise between
  * @param links what the connections that these nodes dialled carried in the timed seconds
  */
 public record Course(

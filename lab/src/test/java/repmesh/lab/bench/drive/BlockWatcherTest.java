@@ -56,7 +56,9 @@ class BlockWatcherTest {
     server.start();
     URI api = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     var member = new Member("sensor-0", "site-0", "id", 0, api, "token", "", Path.of(""));
-    watcher = new BlockWatcher(0, new Dialer(loops.next(), member), sightings, clock, background);
+    watcher =
+        new BlockWatcher(
+            0, new Dialer(loops.next(), member), sightings, new FreshnessPoll(), clock, background);
     watcher.connect();
     stream = open("a-0");
     tell("a-1", KEPT, "block", false);
