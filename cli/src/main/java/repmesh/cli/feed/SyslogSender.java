@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -91,6 +92,7 @@ final class SyslogSender implements AutoCloseable {
   private long silenceNanos;
 
   private final LongSupplier clockNanos;
+  private final Supplier<Socket> sockets;
   private long connectedAtNanos;
   private long openAtNanos;
   private long wroteAtNanos;
@@ -98,10 +100,11 @@ final class SyslogSender implements AutoCloseable {
   private @Nullable DatagramSocket datagrams;
 
   SyslogSender(URI target) {
-    this(target, System::nanoTime);
+    this(target, System::nanoTime, Socket::new);
   }
 
-  SyslogSender(URI target, LongSupplier clockNanos) {
+  SyslogSender(URI target, LongSupplier clockNanos, Supplier<Socket> sockets) {
+    this.sockets = sockets;
     this.clockNanos = clockNanos;
     this.target = target;
     this.isTcp = target.getScheme().equals("tcp");
@@ -270,7 +273,7 @@ final class SyslogSender implements AutoCloseable {
   private Socket streamTo(InetSocketAddress address) throws IOException {
     if (stream == null) {
       connectedAtNanos = clockNanos.getAsLong(); // One that fails has lasted no time.
-      stream = new Socket();
+      stream = sockets.get();
       stream.connect(address, DIALLING_MILLIS);
       stream.setSoTimeout(1);
       connectedAtNanos = clockNanos.getAsLong();

@@ -3,13 +3,19 @@ package repmesh.cli.feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -26,9 +32,35 @@ final class SyslogSenderTest {
   private final SyslogSender sender;
   private long nowNanos;
 
+  /** By the sender's port. The far end waits for these, however slowly the kernel delivers them. */
+  private final Map<Integer, Integer> unreadBytes = new HashMap<>();
+
+  private final class CountingSocket extends Socket {
+    @Override
+    public OutputStream getOutputStream() throws IOException {
+      return new FilterOutputStream(super.getOutputStream()) {
+        @Override
+        public void write(byte[] bytes, int from, int length) throws IOException {
+          out.write(bytes, from, length);
+          unreadBytes.merge(getLocalPort(), length, Integer::sum);
+        }
+      };
+    }
+
+    @Override
+    public void connect(SocketAddress address, int timeoutMillis) throws IOException {
+      super.connect(address, timeoutMillis);
+      unreadBytes.remove(getLocalPort());
+    }
+  }
+
   SyslogSenderTest() throws IOException {
     far.setSoTimeout(30_000);
-    sender = new SyslogSender(URI.create("tcp://127.0.0.1:" + far.getLocalPort()), () -> nowNanos);
+    sender =
+        new SyslogSender(
+            URI.create("tcp://127.0.0.1:" + far.getLocalPort()),
+            () -> nowNanos,
+            CountingSocket::new);
     send("allow", 1);
   }
 
@@ -157,7 +189,7 @@ final class SyslogSenderTest {
     var got = new StringBuilder();
     try (Socket link = far.accept()) {
       for (int left = seconds; left > 0; left--) {
-        int ready = link.getInputStream().available();
+        int ready = Objects.requireNonNullElse(unreadBytes.remove(link.getPort()), 0);
         got.append(new String(link.getInputStream().readNBytes(ready), UTF_8));
         left = sinceLastLine && ready > 0 ? seconds : left;
         pass(1);
