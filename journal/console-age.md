@@ -50,8 +50,4 @@ The first row above again, on 7 processes with `SIGSTOP`, at a load average of o
 - The list is read every second, not twice a second, so a block shows up to half a second later.
 - With 400,000 blocks it is read every 4 s. At the 0.6 to 0.8 s a read of [crowded cores](crowded-cores.md), the old rule gave 7 to 9 s. That is arithmetic, and was not timed again. An open lookup of a network that is not blocked walks the list once more.
 
-## Left open
-
-`writable` in `/v1/status` still means that nothing is known to stop a post. So `repmesh status` and the fleet's view call an idle node writable while too few seats are in reach.
-
 The tests are `ConsoleAgeTest` and `ConsoleUseTest`. They hold answers back and move the page's clocks, so none waits out a pause.

@@ -13,7 +13,7 @@ A verdict is dated when it is logged, so a sensor that reports old traffic undoe
 - *Where:* at counting, at the release of a trace, at the test for news, and at each try of a waiting batch.
 
 It gives [returning nodes](bugs/returning-nodes-undo-a-lift.md), [waiting verdicts](bugs/waiting-verdicts-undo-a-lift.md), [late sessions](bugs/late-sessions-undo-a-lift.md), [stopped sensors](bugs/stopped-sensors-undo-lift-since.md) and [the muted attack](bugs/lift-since-mutes-an-unblocked-attack.md).
-Clears are in no list, so [those that the sensor missed](bugs/old-clears-delay-a-report.md) take a question to the node.
+Clears were at first in no list, so [those that the sensor missed](bugs/old-clears-delay-a-report.md) took a question to the node. [Now the node dates them](bugs/unread-records-undo-clears.md), and they go the way of the policy's lifts.
 
 ## Options
 
@@ -25,8 +25,3 @@ These were reasoned, and not built.
 | Let a verdict state its traffic's time | It changes what is signed, and lets liars choose dates |
 | Repeat every unblocked attack after a restart, with no question | A restart would post verdicts twice |
 | Drop waiting verdicts at every end of a block | A node that returns with an empty disk seems to have ended all its blocks |
-| Have the node list its certified clears | It walks every prefix on the core's thread, and a node that returns has them only once it is fresh |
-
-## What is left
-
-An alarm goes out with no question, so unread records and waiting verdicts still undo clears that the sensor has missed (unread-records-undo-clears). The node's answer gives no date for clears. To drop alarms on that answer would lose an attack that came after them, in every log that is read once. It needs dated clears, for thousands of prefixes at a time.

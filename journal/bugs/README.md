@@ -813,6 +813,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [unproved-before-a-gap: refuted](unproved-before-a-gap.md)
 - [unreachable-counts-as-answer](unreachable-counts-as-answer.md)
 - [unread-at-1000: after a restart of all, reads of acknowledged entries failed](unread-at-1000.md)
+- [unread-records-undo-clears](unread-records-undo-clears.md)
 - [unreadable-after-a-closing](unreadable-after-a-closing.md)
 - [unreadable-disks-end-refill](unreadable-disks-end-refill.md)
 - [unreadable-passes-for-searched: a search and a repair took unreadable pages for absent](unreadable-passes-for-searched.md)
@@ -852,6 +853,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [wipe-restates-acknowledged](wipe-restates-acknowledged.md)
 - [wiped-majority](wiped-majority.md)
 - [witnesses-say-archived: lying witnesses made a wiped node say `repaired`](witnesses-say-archived.md)
+- [writable-when-not](writable-when-not.md)
 - [xff-escape](xff-escape.md)
 - [xff-overwrite-frames](xff-overwrite-frames.md)
 - [xff-overwrite-raw-rule](xff-overwrite-raw-rule.md)

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.decision.state.Allowlist;
 import repmesh.core.log.entry.Prefix;
@@ -65,15 +66,19 @@ class SensorPipelineTest {
     run();
     assertThat(node.posts()).extracting(StandInNode.Request::body).containsExactly(SCAN);
     assertThat(node.requests())
-        .extracting(StandInNode.Request::path)
+        .extracting(request -> request.path().replaceFirst("since=[-0-9T:.]+Z", "since=TIME"))
         .isSubsetOf(
+            "/v1/clears?since=TIME&after=",
             "/v1/verdicts",
             "/v1/policy?unless=",
             "/v1/events?states=block,local,paused,denied,watch,limit,early",
             "/v1/suspicions",
             "/v1/prefixes/198.18.7.0/24");
     assertThat(
-            node.requests().stream().map(StandInNode.Request::whole).collect(Collectors.joining()))
+            node.requests().stream()
+                .map(StandInNode.Request::whole)
+                .collect(Collectors.joining())
+                .replaceAll("since=[-0-9T:.]+Z", ""))
         .contains("Bearer token")
         .doesNotContain(".77", "203.0.113", "192.0.2", "refused", "9876543");
   }
@@ -315,8 +320,9 @@ class SensorPipelineTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aVerdictThatWaitedForTheNodeUndoesNoLift(boolean wasTried) throws Exception {
+  @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+  void aVerdictThatWaitedForTheNodeUndoesNoLift(boolean wasTried, boolean isByClears)
+      throws Exception {
     node.answerPostsWith(429);
     node.answerPolicyWith(wasTried ? 200 : 503);
     append(
@@ -326,7 +332,11 @@ class SensorPipelineTest {
       Future<Figures> figures = threads.submit(this::run);
       await()
           .until(() -> wasTried ? !node.posts().isEmpty() : Files.exists(folder.resolve("state")));
-      node.lift("192.0.2.0/24", Instant.now().minusSeconds(30));
+      if (isByClears) {
+        node.clear("192.0.2.0/24", Instant.now().minusSeconds(30));
+      } else {
+        node.lift("192.0.2.0/24", Instant.now().minusSeconds(30));
+      }
       node.answerPolicyWith(200);
       await().until(() -> node.logged().contains(SCAN));
       node.answerPostsWith(200);

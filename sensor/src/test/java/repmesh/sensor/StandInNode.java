@@ -25,6 +25,7 @@ public final class StandInNode implements AutoCloseable {
   private volatile int policyStatus = 200;
   private volatile boolean isStale;
   private volatile String lifts = "";
+  private volatile String clears = "";
   private volatile String onlyBody = "";
   private volatile List<String> allowed = List.of();
 
@@ -59,6 +60,10 @@ public final class StandInNode implements AutoCloseable {
 
   public void lift(String prefix, Instant date) {
     lifts = "{\"kind\":\"lift\",\"prefix\":\"%s\",\"since\":\"%s\"}".formatted(prefix, date);
+  }
+
+  public void clear(String prefix, Instant date) {
+    clears = "{\"prefix\":\"%s\",\"time\":\"%s\"}".formatted(prefix, date);
   }
 
   public void setStale(boolean next) {
@@ -107,9 +112,11 @@ public final class StandInNode implements AutoCloseable {
               method, path, key, body, path + exchange.getRequestHeaders().entrySet() + body));
       if (answer != 0) {
         exchange.sendResponseHeaders(answer, 0);
-        exchange
-            .getResponseBody()
-            .write((isPolicy ? policy() : "{\"state\":\"none\"}").getBytes(UTF_8));
+        String other =
+            path.startsWith("/v1/clears")
+                ? "{\"clears\":[" + clears + "]}"
+                : "{\"state\":\"none\"}";
+        exchange.getResponseBody().write((isPolicy ? policy() : other).getBytes(UTF_8));
       }
     }
   }
@@ -121,7 +128,7 @@ public final class StandInNode implements AutoCloseable {
         .collect(
             Collectors.joining(
                 ",",
-                "{\"tag\":\"\",\"entries\":[",
+                "{\"tag\":\"\",\"clears_position\":\"" + clears.length() + "\",\"entries\":[",
                 "],\"interventions\":[" + lifts + "],\"stale\":" + isStale + "}"));
   }
 }

@@ -3,6 +3,7 @@ package repmesh.core.certification;
 import static repmesh.core.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,11 @@ final class CertifiedFindings {
    */
   private @Nullable CertifiedDebts restated;
 
+  /** How often a prefix has moved to the end of those, in all and by the last clear. */
+  private long moves;
+
+  private long clearsPosition;
+
   private final RunningTime runningTime = new RunningTime();
   private long progressMillis = NEVER;
   private long progressTurnMillis = NEVER;
@@ -63,6 +69,16 @@ final class CertifiedFindings {
 
   Set<Prefix> prefixes() {
     return quorums.keySet();
+  }
+
+  long clearsPosition() {
+    return clearsPosition;
+  }
+
+  /** Has each prefix that was cleared after that position, and perhaps others. */
+  List<Prefix> clearedAfter(long position) {
+    return quorums.lastKeys(
+        position < clearsPosition ? (int) Math.min(moves - position, quorums.size()) : 0);
   }
 
   CertifiedOutcomes outcomes() {
@@ -144,8 +160,10 @@ final class CertifiedFindings {
       return;
     }
     switch (finding) {
-      case Finding.Quorum quorum ->
-          quorums.putLast(quorum.prefix(), PackedTimes.pack(raised(quorum, turnMillis)));
+      case Finding.Quorum quorum -> {
+        putLast(quorum.prefix(), raised(quorum, turnMillis));
+        clearsPosition = quorum.stance() == Stance.CLEAR ? moves : clearsPosition;
+      }
       case Finding.Debt(int account, int level) -> {
         debts.add(turnMillis, account, level);
         if (restated != null) {
@@ -165,9 +183,14 @@ final class CertifiedFindings {
       case Finding.Confirmed confirmed -> outcomes.certified(confirmed, turnMillis);
       case Finding.Rights counts -> rights.certified(counts, turnMillis);
       case Finding.WaitingLift(Prefix prefix, long millis) ->
-          quorums.putLast(prefix, PackedTimes.pack(of(prefix).withWaitingLift(millis)));
+          putLast(prefix, of(prefix).withWaitingLift(millis));
       case Finding.Unknown() -> {}
     }
+  }
+
+  private void putLast(Prefix prefix, QuorumTimes times) {
+    quorums.putLast(prefix, PackedTimes.pack(times));
+    moves++;
   }
 
   /** Takes a quorum that is not new, and tells whether it is the earliest claim of its block. */

@@ -45,7 +45,7 @@ final class DecisionWalks {
     return walk(node -> node.snapshot(states), visitor);
   }
 
-  private CompletableFuture<Void> walk(Function<Core, PrefixSnapshot> rest, Visitor visitor) {
+  CompletableFuture<Void> walk(Function<Core, PrefixSnapshot> rest, Visitor visitor) {
     return oneStep
         .pass(1, () -> core.ask(node -> step(node, rest, visitor)))
         .thenCompose(made ->

@@ -134,7 +134,7 @@ public final class HttpApi implements AutoCloseable {
     Enforcement enforcement = backing.enforcement();
     var offload = new Offload(workers, server);
     var walks = new DecisionWalks(core, DecisionWalks.PREFIXES_PER_STEP);
-    // A sensor reads these two lists to know whom to spare.
+    // A sensor reads these lists to know whom to spare.
     ByToken<Budget> partnerLists = withRoomForReporters();
     List<Route> routes = new ArrayList<>();
     routes.addAll(
@@ -145,7 +145,9 @@ public final class HttpApi implements AutoCloseable {
         new StatusRoutes(core, threshold, enforcers, sensors, surveyor, otherLists).routes());
     routes.add(new WhyRoute(core, backing.history(), otherLists).route());
     routes.addAll(new RosterRoutes(core).routes());
-    routes.addAll(new PolicyRoutes(core, partnerLists).routes());
+    var clears = new ClearsRoute(walks, partnerLists);
+    routes.add(clears.route());
+    routes.addAll(new PolicyRoutes(core, clears, partnerLists).routes());
     routes.addAll(new WatchRoutes(walks, offload, otherLists).routes());
     routes.add(new RecoveryRoute(core).route());
     routes.add(enforcers.route());

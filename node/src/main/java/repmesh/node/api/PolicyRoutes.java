@@ -32,14 +32,21 @@ import tools.jackson.core.JsonGenerator;
 /** The fleet's policy. A token only carries a change here: its signatures are what counts. */
 final class PolicyRoutes {
   private final CoreCalls core;
+  private final ClearsRoute clears;
   private final ByToken<Budget> answers;
 
-  private record Shown(PolicyView view, long completeMillis, long meshMillis, boolean stale) {}
+  private record Shown(
+      PolicyView view,
+      long completeMillis,
+      long meshMillis,
+      String clearsPosition,
+      boolean stale) {}
 
   private record Scored(LateOutcomes.Reports reports, Roster roster, boolean stale) {}
 
-  PolicyRoutes(CoreCalls core, ByToken<Budget> answers) {
+  PolicyRoutes(CoreCalls core, ClearsRoute clears, ByToken<Budget> answers) {
     this.core = core;
+    this.clears = clears;
     this.answers = answers;
   }
 
@@ -94,6 +101,7 @@ final class PolicyRoutes {
                   node.policy(),
                   node.policyMetMillis(),
                   node.meshMillis(),
+                  clears.position(node),
                   node.condition() == Condition.STALE);
             })
         .thenApply(shown -> {
@@ -104,6 +112,7 @@ final class PolicyRoutes {
                 out.writeStringProperty("tag", tag);
                 out.writeStringProperty("complete_until", time(shown.completeMillis));
                 out.writeStringProperty("mesh_time", time(shown.meshMillis));
+                out.writeStringProperty("clears_position", shown.clearsPosition);
               };
           return tag.equals(known)
               ? Answer.object(head)
@@ -124,7 +133,7 @@ final class PolicyRoutes {
     return core.ask(
             node -> {
               DecisionRoutes.refuseWhileSyncing(node);
-              return new Shown(node.policy(), 0, 0, node.condition() == Condition.STALE);
+              return new Shown(node.policy(), 0, 0, "", node.condition() == Condition.STALE);
             })
         .thenApply(shown ->
             Listing.answer(

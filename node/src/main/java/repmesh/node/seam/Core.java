@@ -175,6 +175,21 @@ public final class Core {
     return core.decisions().snapshot(wanted);
   }
 
+  /** The time of the prefix's newest certified quorum of clears, or NEVER. */
+  public long clearMillis(Prefix prefix) {
+    return core.decisions().clearMillis(prefix);
+  }
+
+  /** It grows with each certified clear, from 0 at the start. */
+  public long clearsPosition() {
+    return core.decisions().clearsPosition();
+  }
+
+  /** Has each prefix that was cleared after that position, and perhaps others. */
+  public PrefixSnapshot clearedAfter(long position) {
+    return core.decisions().clearedAfter(position);
+  }
+
   /** Visits the whole blocks of exactly this prefix, each with the state that it stands for. */
   public void forEachBlockOf(Prefix prefix, BiConsumer<State, Block> visitor) {
     core.decisions().forEachBlockOf(prefix, visitor);

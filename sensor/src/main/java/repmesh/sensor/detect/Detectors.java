@@ -183,8 +183,6 @@ public final class Detectors {
         }
       } else if (told.tell(finding)) {
         entries.add(entryOf(finding));
-      } else if (finding.entry().kind() == Kind.ATTACK) {
-        ends.doubt(finding.entry().prefix(), told.endedMillis(finding.subject()));
       }
     }
     found.clear();

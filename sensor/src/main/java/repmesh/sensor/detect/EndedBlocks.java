@@ -5,9 +5,6 @@ import static repmesh.sensor.detect.SensorSalt.SALT;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import repmesh.core.log.entry.Prefix;
 
 /**
@@ -15,18 +12,19 @@ import repmesh.core.log.entry.Prefix;
  * undo a lift. Hence one rule: only traffic that ended after that moment counts, and what was told
  * of earlier traffic counts as untold. Thread-safe.
  *
- * <p>The policy dates its lifts, whenever they are read. The events tell of every other end of a
- * block. For clears from before the events were followed, the node is asked.
+ * <p>The node dates the policy's lifts and the certified clears, whenever they are read. The events
+ * tell of every other end of a block.
  *
  * <p>An event names only the new state, so the blocked prefixes are kept, by their hashes.
  */
 public final class EndedBlocks {
+  /** A record counts for one window, and its verdict may wait for another. */
+  public static final long KEPT_MILLIS = 2 * Tries.WINDOW_MILLIS;
+
   static final long NEVER = Long.MIN_VALUE;
 
   /** The most that fits 4 million slots. A node blocks fewer. */
   private static final int MOST_BLOCKED = 3_000_000;
-
-  private static final int MOST_DOUBTS = 20_000;
 
   /** How firmly a prefix is blocked. A step down is the end of a block. */
   public enum Level {
@@ -50,11 +48,6 @@ public final class EndedBlocks {
   private final Ends ofEarlyBlocks = new Ends();
   private final Ends ofLifts = new Ends();
   private long allLiftedMillis = NEVER;
-  private long followedSinceMillis = NEVER;
-  private final Queue<Prefix> doubts = new ArrayDeque<>();
-
-  /** Since the events were last begun. Each has a verdict in {@link RecentReports}. */
-  private final LongOpenHashSet doubted = new LongOpenHashSet();
 
   /** The oldest first, for as long as a record from before one could count. */
   private static final class Ends {
@@ -67,7 +60,7 @@ public final class EndedBlocks {
     void add(long hash, long atMillis) {
       millis.putAndMoveToLast(hash, Math.max(atMillis, millis.get(hash)));
       while (millis.size() > MOST_BLOCKED
-          || atMillis - millis.get(millis.firstLongKey()) > 2 * Tries.WINDOW_MILLIS) {
+          || atMillis - millis.get(millis.firstLongKey()) > KEPT_MILLIS) {
         millis.removeFirstLong();
       }
     }
@@ -86,9 +79,7 @@ public final class EndedBlocks {
   }
 
   /** Events may have been missed, so the node is about to state all that is blocked. */
-  public synchronized void beginResend(long nowMillis) {
-    followedSinceMillis = nowMillis;
-    doubted.clear();
+  public synchronized void beginResend() {
     for (Long2IntMap.Entry each : ranks.long2IntEntrySet()) {
       each.setValue(-Math.abs(each.getIntValue()));
     }
@@ -105,49 +96,14 @@ public final class EndedBlocks {
     }
   }
 
-  /** A lift of the policy names the prefix. */
+  /** A lift of the policy names the prefix, or a quorum has cleared it. */
   public synchronized void lifted(Prefix prefix, long atMillis) {
     ofLifts.add(prefix.hash(SALT), atMillis);
   }
 
-  /** One names none, and so voids verdicts on all, blocked or not. */
+  /** A lift that names none voids verdicts on all, blocked or not. */
   public synchronized void liftedAll(long atMillis) {
     allLiftedMillis = Math.max(allLiftedMillis, atMillis);
-  }
-
-  /**
-   * It has a quorum of clears. If that ended a block unheard, it did so before the events began.
-   */
-  public synchronized void cleared(Prefix prefix) {
-    ofBlocks.add(prefix.hash(SALT), followedSinceMillis);
-  }
-
-  public synchronized long followedSinceMillis() {
-    return followedSinceMillis;
-  }
-
-  /** An attack goes on, and is no news only for a verdict of that time. */
-  synchronized void doubt(Prefix prefix, long toldMillis) {
-    if (toldMillis < followedSinceMillis
-        && !isBlocked(prefix)
-        && doubts.size() < MOST_DOUBTS
-        && doubted.add(prefix.hash(SALT))) {
-      doubts.add(prefix);
-      notifyAll();
-    }
-  }
-
-  /** Waits for a prefix that may have been cleared unheard. */
-  public synchronized Prefix awaitDoubt() throws InterruptedException {
-    while (doubts.isEmpty()) {
-      wait();
-    }
-    return doubts.remove();
-  }
-
-  /** The node could not say, so the prefix's next record asks again. */
-  public synchronized void keepInDoubt(Prefix prefix) {
-    doubted.remove(prefix.hash(SALT));
   }
 
   synchronized boolean isBlocked(Prefix prefix) {
@@ -155,7 +111,8 @@ public final class EndedBlocks {
   }
 
   /**
-   * By the policy. Unlike the end of a block, that is never a guess of a node that has restarted.
+   * By the policy or by clears. Unlike the end of a block, that is never a guess of a node that has
+   * restarted.
    */
   synchronized long liftedMillis(Prefix prefix) {
     return Math.max(allLiftedMillis, ofLifts.millis.get(prefix.hash(SALT)));

@@ -33,9 +33,6 @@ public final class SecondLook {
     final SequencedMap<Prefix, Detection> held = new SaltedMap<>(SALT);
     final SequencedSet<Prefix> unasked = new SaltedSet<>(SALT);
     final SequencedSet<Prefix> due = new SaltedSet<>(SALT);
-
-    /** These are asked about first. */
-    final SequencedSet<Prefix> dueUnlessCleared = new SaltedSet<>(SALT);
   }
 
   private final Lane proven = new Lane();
@@ -54,24 +51,13 @@ public final class SecondLook {
       Prefix oldest = lane.held.pollFirstEntry().getKey();
       lane.unasked.remove(oldest);
       lane.due.remove(oldest);
-      lane.dueUnlessCleared.remove(oldest);
     }
   }
 
   /** The node says that the prefix is on watch. */
-  public void watched(Prefix prefix) {
-    watched(prefix, Long.MIN_VALUE);
-  }
-
-  /** The same, but a trace from before that time may have been cleared, so the node is asked. */
-  public synchronized void watched(Prefix prefix, long followedSinceMillis) {
+  public synchronized void watched(Prefix prefix) {
     for (Lane lane : lanes) {
-      Detection trace = lane.held.get(prefix);
-      if (trace != null && trace.endedMillis() < followedSinceMillis) {
-        lane.unasked.remove(prefix);
-        lane.dueUnlessCleared.add(prefix);
-        notifyAll();
-      } else if (trace != null) {
+      if (lane.held.containsKey(prefix)) {
         lane.unasked.remove(prefix);
         lane.due.add(prefix);
       }
@@ -83,26 +69,19 @@ public final class SecondLook {
     while (!hasQuestions()) {
       wait();
     }
-    for (Lane lane : lanes) {
-      if (!lane.dueUnlessCleared.isEmpty()) {
-        return lane.dueUnlessCleared.getFirst();
-      }
-    }
     return (proven.unasked.isEmpty() ? spoofable : proven).unasked.getFirst();
   }
 
   /** The node's answer to a question. Until then it stays open. */
   public synchronized void answered(Prefix prefix, boolean isWatched) {
     lanes.forEach(lane -> lane.unasked.remove(prefix));
-    lanes.forEach(lane -> lane.dueUnlessCleared.remove(prefix));
     if (isWatched) {
       watched(prefix);
     }
   }
 
   public synchronized boolean hasQuestions() {
-    return lanes.stream()
-        .anyMatch(lane -> !lane.unasked.isEmpty() || !lane.dueUnlessCleared.isEmpty());
+    return lanes.stream().anyMatch(lane -> !lane.unasked.isEmpty());
   }
 
   /** The traces of watched prefixes, as far as the budget goes. The rest wait, if they count. */

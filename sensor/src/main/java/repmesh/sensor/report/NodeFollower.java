@@ -53,9 +53,6 @@ public final class NodeFollower implements AutoCloseable {
   /** With those of {@link #WATCHED}, the states that it follows. A deny can hide a block. */
   private static final String BLOCKED = "block,local,paused,denied";
 
-  /** The least share of clears that can have lifted a block. */
-  private static final double QUORUM = 0.2;
-
   private interface Step {
     void run() throws IOException, InterruptedException;
   }
@@ -68,7 +65,7 @@ public final class NodeFollower implements AutoCloseable {
   private final List<Thread> threads = new ArrayList<>();
   private String lastEventId = FROM_SCRATCH;
   private volatile InputStream events = InputStream.nullInputStream();
-  private volatile long heardNanos;
+  private volatile long heardNanos = System.nanoTime();
 
   /**
    * With no {@code secondLook}, it only looks out for partners. It asks for the policy before it
@@ -87,12 +84,10 @@ public final class NodeFollower implements AutoCloseable {
     this.vouching = vouching;
     this.ends = ends;
     policy = new PolicyPartners(node, allowedByPolicy, ends);
-    ends.beginResend(System.currentTimeMillis());
     var _ = succeeds(policy::poll);
     threads.add(repeat(policy::poll, BETWEEN_POLICIES));
     threads.add(repeat(this::listen, AFTER_FAILURE));
     threads.add(repeat(this::hangUpOnSilence, LONGEST_SILENCE));
-    threads.add(repeat(this::settleDoubt, BETWEEN_QUESTIONS));
     if (secondLook != null) {
       threads.add(repeat(() -> ask(secondLook), BETWEEN_QUESTIONS));
       threads.add(repeat(() -> tell(suspicions.take()), BETWEEN_SUSPICIONS));
@@ -148,7 +143,7 @@ public final class NodeFollower implements AutoCloseable {
     long toResend = -1;
     if (response.headers().allValues("Last-Event-ID").contains(FROM_SCRATCH)) {
       toResend = response.headers().firstValueAsLong("Resent-Events").orElse(0);
-      ends.beginResend(System.currentTimeMillis());
+      ends.beginResend();
     }
     if (toResend == 0) {
       ends.endResend(System.currentTimeMillis());
@@ -188,7 +183,7 @@ public final class NodeFollower implements AutoCloseable {
     } else if (WATCHED.contains(state)) {
       vouching.accused(prefix);
       if (secondLook != null) {
-        secondLook.watched(prefix, ends.followedSinceMillis());
+        secondLook.watched(prefix);
       }
     }
   }
@@ -224,31 +219,10 @@ public final class NodeFollower implements AutoCloseable {
 
   private void ask(SecondLook asker) throws IOException, InterruptedException {
     Prefix prefix = asker.awaitQuestion();
-    asker.answered(prefix, WATCHED.contains(NodeApi.field(askAbout(prefix), "state")));
-  }
-
-  private void settleDoubt() throws IOException, InterruptedException {
-    Prefix prefix = ends.awaitDoubt();
-    boolean isSettled = false;
-    try {
-      String decision = askAbout(prefix);
-      isSettled = !NodeApi.flag(decision, "stale") && !NodeApi.flag(decision, "partial");
-    } finally {
-      if (!isSettled) {
-        ends.keepInDoubt(prefix);
-      }
-    }
-  }
-
-  /** Returns the node's decision, and notes whether the prefix is cleared. */
-  private String askAbout(Prefix prefix) throws IOException, InterruptedException {
     HttpResponse<String> answer = node.send(node.request("/v1/prefixes/" + prefix).build());
     if (answer.statusCode() != 200 && answer.statusCode() != 400) {
       throw new IOException("the node answered " + answer.statusCode());
     }
-    if (NodeApi.number(answer.body(), "clear") >= QUORUM) {
-      ends.cleared(prefix);
-    }
-    return answer.body();
+    asker.answered(prefix, WATCHED.contains(NodeApi.field(answer.body(), "state")));
   }
 }

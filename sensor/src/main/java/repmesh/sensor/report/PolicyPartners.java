@@ -17,7 +17,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Follows the networks that the fleet's policy allows, and its lifts. */
+/** Follows the networks that the fleet's policy allows, its lifts, and the mesh's clears. */
 final class PolicyPartners {
   /** The sensor's start waits for the first answer. */
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(3);
@@ -28,6 +28,7 @@ final class PolicyPartners {
   private final NodeApi node;
   private final Consumer<List<Prefix>> changed;
   private final EndedBlocks ends;
+  private final ClearDates clears;
   private String tag = "";
   private boolean isFromStaleNode;
   private Duration patience = FIRST_PATIENCE;
@@ -41,6 +42,7 @@ final class PolicyPartners {
     this.ends = ends;
     this.node = node;
     this.changed = changed;
+    clears = new ClearDates(node, ends);
   }
 
   /** Null until the node has answered once: a policy that is unknown is not an empty one. */
@@ -74,12 +76,14 @@ final class PolicyPartners {
     patience = NodeApi.PATIENCE;
     long askedMillis = System.currentTimeMillis();
     HttpResponse<String> answer = node.send(request);
+    long answeredMillis = System.currentTimeMillis();
     if (answer.statusCode() != 200) {
       failure = Delivery.answer(answer);
       return false;
     }
     try {
       JsonNode policy = JsonMapper.shared().readTree(answer.body());
+      long aheadMillis = aheadMillis(policy, askedMillis, answeredMillis);
       if (policy.has("entries")) {
         List<Prefix> networks =
             policy
@@ -97,7 +101,7 @@ final class PolicyPartners {
           networks = List.copyOf(both);
         }
         endMillis = endsIn(policy.required("entries"));
-        noteLifts(policy, askedMillis);
+        noteLifts(policy, aheadMillis);
         changed.accept(networks);
         allowed = networks;
         tag = policy.required("tag").asString();
@@ -105,6 +109,8 @@ final class PolicyPartners {
       } else if (isFromStaleNode && !policy.path("stale").asBoolean(false)) {
         tag = "";
       }
+      // Before the answer counts, since verdicts then go out.
+      clears.catchUp(policy.path("clears_position").asString(""), aheadMillis);
     } catch (JacksonException e) {
       throw new IOException("the node's policy is unreadable", e);
     }
@@ -117,13 +123,15 @@ final class PolicyPartners {
    * A lift is dated by the mesh's time, and records by clocks like ours. So a date is moved by as
    * much as the two have been shown to differ.
    */
-  private void noteLifts(JsonNode policy, long askedMillis) {
-    long aheadMillis = 0;
-    if (policy.has("mesh_time")) {
-      long meshMillis = millisOf(policy.required("mesh_time"));
-      aheadMillis =
-          Math.min(Math.max(meshMillis, askedMillis), System.currentTimeMillis()) - meshMillis;
+  private static long aheadMillis(JsonNode policy, long askedMillis, long answeredMillis) {
+    if (!policy.has("mesh_time")) {
+      return 0;
     }
+    long meshMillis = millisOf(policy.required("mesh_time"));
+    return Math.min(Math.max(meshMillis, askedMillis), answeredMillis) - meshMillis;
+  }
+
+  private void noteLifts(JsonNode policy, long aheadMillis) {
     for (JsonNode entry : policy.path("interventions")) {
       if (entry.required("kind").asString().equals("lift")) {
         long atMillis = millisOf(entry.required("since")) + aheadMillis;

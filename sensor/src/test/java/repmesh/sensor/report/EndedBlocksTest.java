@@ -40,7 +40,7 @@ class EndedBlocksTest {
   private static final Prefix NETWORK = SOURCE.widenedTo(24);
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
-  private final long beforeMillis = System.currentTimeMillis() - 30_000;
+  private final long beforeMillis = System.currentTimeMillis() - 50_000;
   private final Detectors detectors = new Detectors(Networks.usual());
   private final HttpServer node;
 
@@ -50,6 +50,7 @@ class EndedBlocksTest {
   private final AtomicInteger emptyStreams = new AtomicInteger();
   private volatile String interventions = "";
   private volatile String decision = "{'state':'block'}";
+  private volatile String clears = "";
   private volatile long meshAheadMillis;
   private final AtomicInteger polls = new AtomicInteger();
   private int port;
@@ -66,11 +67,14 @@ class EndedBlocksTest {
         it ->
             answerPoll(
                 it,
-                "{'tag':'','entries':[],'mesh_time':'"
+                "{'tag':'','entries':[],'clears_position':'"
+                    + clears.length()
+                    + "','mesh_time':'"
                     + Instant.ofEpochMilli(now() + meshAheadMillis)
                     + "','interventions':["
                     + interventions
                     + "]}"));
+    node.createContext("/v1/clears", it -> answer(it, "{'stale':false,'clears':[" + clears + "]}"));
     node.createContext("/v1/events", this::stream);
     node.start();
   }
@@ -129,7 +133,7 @@ class EndedBlocksTest {
   void aLiftFromBeforeTheSensorsStartHoldsToo(String prefix) throws InterruptedException {
     interventions =
         "{%s'kind':'lift','since':'%s'}"
-            .formatted(prefix, Instant.ofEpochMilli(beforeMillis + 10_000));
+            .formatted(prefix, Instant.ofEpochMilli(beforeMillis + 25_000));
     assertThat(alert(beforeMillis)).hasSize(1);
     follow(List.of("watch"));
     fail(18, beforeMillis, detectors::seeAgain);
@@ -140,7 +144,8 @@ class EndedBlocksTest {
 
   @Test
   void soDoesAQuorumOfClears() throws InterruptedException {
-    decision = "{'state':'watch','clear':0.4}";
+    decision = "{'state':'watch'}";
+    clearAt(beforeMillis + 25_000);
     fail(18, beforeMillis, detectors::seeAgain);
     follow(List.of());
     assertThat(detectors.answerTheMesh(now())).isEmpty();
@@ -199,19 +204,29 @@ class EndedBlocksTest {
 
   @Test
   void clearsFromBeforeTheStartDelayNoReport() throws InterruptedException {
-    decision = "{'state':'none','clear':0.4}";
+    clearAt(beforeMillis + 25_000);
     assertThat(alert(beforeMillis)).hasSize(1);
-    try (var _ = follower()) {
-      await().atMost(PATIENCE).until(() -> !alert(now()).isEmpty());
-    }
+    follower().close();
+    assertThat(alert(now())).hasSize(1);
     assertThat(alert(now())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 120_000, -120_000})
+  void unreadRecordsCountFromTheClearsOn(long aheadMillis) throws InterruptedException {
+    meshAheadMillis = aheadMillis;
+    clearAt(beforeMillis + aheadMillis);
+    follower().close();
+    assertThat(fail(25, beforeMillis - 20_000, detectors::see)).isEmpty();
+    assertThat(fail(19, now(), detectors::see)).isEmpty();
+    assertThat(fail(1, now(), detectors::see)).hasSize(1);
   }
 
   @Test
   void norDoThoseThatTheNodeMissedWakeATrace() throws InterruptedException {
     fail(18, beforeMillis, detectors::see);
     detectors.secondLook().answered(NETWORK, false);
-    decision = "{'state':'watch','clear':0.4}";
+    clearAt(beforeMillis + 25_000);
     follow(List.of("resend", "watch"));
     assertThat(detectors.answerTheMesh(now())).isEmpty();
   }
@@ -220,20 +235,29 @@ class EndedBlocksTest {
   void withNoClearsSuchATraceIsReported() throws InterruptedException {
     fail(18, beforeMillis, detectors::see);
     detectors.secondLook().answered(NETWORK, false);
-    decision = "{'state':'watch','clear':0.1}";
     follow(List.of("resend", "watch"));
     assertThat(detectors.answerTheMesh(now())).hasSize(1);
   }
 
+  private void clearAt(long millis) {
+    clears =
+        "{'prefix':'192.0.2.0/24','time':'%1$s'},{'prefix':'198.51.100.0/24','time':'%1$s'}"
+            .formatted(Instant.ofEpochMilli(millis));
+  }
+
+  /** Once it has read the policy. That takes under 20 s, which bounds the error of its dates. */
   private NodeFollower follower() throws InterruptedException {
     URI address = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
-    return new NodeFollower(
-        new NodeApi(address, "token", NodeApi.plainHttp()),
-        detectors.secondLook(),
-        detectors.suspicions(),
-        detectors.vouching(),
-        detectors.endedBlocks(),
-        _ -> {});
+    var follower =
+        new NodeFollower(
+            new NodeApi(address, "token", NodeApi.plainHttp()),
+            detectors.secondLook(),
+            detectors.suspicions(),
+            detectors.vouching(),
+            detectors.endedBlocks(),
+            _ -> {});
+    await().atMost(PATIENCE).until(() -> follower.allowedByPolicy() != null);
+    return follower;
   }
 
   private void answerPoll(HttpExchange exchange, String body) throws IOException {
