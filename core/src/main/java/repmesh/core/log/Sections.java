@@ -26,7 +26,8 @@ public record Sections(byte[] bytes) {
     OUTCOMES(6),
     CEILING(11),
     CEILING_TIMES(12),
-    HANDOVER(14);
+    HANDOVER(14),
+    UNSETTLED_CEILING_TIMES(16);
 
     private final int number;
 

@@ -18,7 +18,9 @@ public record CeilingTime(Hash ceiling, long millis) {
         heartbeat
             .sections()
             .get(
-                Sections.Tag.CEILING_TIMES,
+                areSettledIn(heartbeat)
+                    ? Sections.Tag.CEILING_TIMES
+                    : Sections.Tag.UNSETTLED_CEILING_TIMES,
                 in ->
                     in.list(
                         MOST_IN_HEARTBEAT,
@@ -26,7 +28,8 @@ public record CeilingTime(Hash ceiling, long millis) {
     return Objects.requireNonNullElse(times, List.of());
   }
 
-  static boolean areIn(Heartbeat heartbeat) {
+  /** Whether it has times, and its seat owes no quorum from before its start. */
+  static boolean areSettledIn(Heartbeat heartbeat) {
     return heartbeat.sections().get(Sections.Tag.CEILING_TIMES, _ -> true) != null;
   }
 

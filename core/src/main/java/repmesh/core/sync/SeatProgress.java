@@ -26,7 +26,7 @@ public final class SeatProgress {
     settled = LongArrays.grow(settled, met.length);
     watermarks = LongArrays.grow(watermarks, met.length);
     met[seat] = atMillis;
-    settled[seat] = CeilingTime.areIn(heartbeat) ? atMillis : settled[seat];
+    settled[seat] = CeilingTime.areSettledIn(heartbeat) ? atMillis : settled[seat];
     watermarks[seat] = Math.max(watermarks[seat], Math.min(atMillis, watermarkMillis));
   }
 
@@ -47,7 +47,7 @@ public final class SeatProgress {
     return figure(seat, met);
   }
 
-  /** The same, of heartbeats with ceiling times: their seat then owed no block but for pages. */
+  /** The same, of heartbeats with settled times: their seat then owed no block but for pages. */
   long settledMillis(int seat) {
     return figure(seat, settled);
   }

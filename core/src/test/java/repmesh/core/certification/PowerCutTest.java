@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.evidence.Stance;
 import repmesh.core.host.Timing;
+import repmesh.core.log.Sections;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
@@ -22,6 +23,7 @@ class PowerCutTest {
   private static final Set<MessageType> PAGES = Set.of(MessageType.REFILL, MessageType.PULLED);
 
   private Story story = new Story(7, 1);
+  private int attackers;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
@@ -77,14 +79,7 @@ class PowerCutTest {
   /** Seats endorse at 20%, but find only at 21%. */
   @Test
   void aBlockOutlastsItThoughNobodyWouldFindItAgain() {
-    Liar liar = story.capture(0);
-    long quorumMillis = story.mesh.nowMillis();
-    story.mesh.node(1).post(null, accusation(100));
-    story.mesh.node(2).post(null, accusation(42));
-    story.mesh.run(3_000);
-    story.mesh.nodes().forEach(node -> node.takeForEachSync(50));
-    liar.claimInTurn(
-        Timing.NEVER, List.of(), new Finding.Quorum(Stance.ATTACK, Story.TARGET, quorumMillis));
+    claimWhatNobodyFinds();
 
     cutPowerOnceAny(Story::blocks);
     start(2, 7);
@@ -123,6 +118,38 @@ class PowerCutTest {
     story.mesh.await(20_000, () -> story.honest().stream().allMatch(Story::isFresh));
   }
 
+  /** The gap is that of a cold mesh, and the sensors' retries bring new blocks all the time. */
+  @Test
+  void freshnessWaitsForTheRecalledBlocksAndNotForThoseThatFollow() {
+    slowTheDisks();
+    story.say(Kind.ATTACK, Story.TARGET, 0, 2);
+    cutPowerOnceAny(Story::blocks);
+    start(0, 7);
+    story.mesh.nodes().forEach(node -> node.core().pace().set(1_250));
+    story.mesh.nodes().forEach(node -> node.takeForEachSync(500));
+    story.mesh.filter((_, _, frame) -> MessageType.of(frame) != MessageType.CLAIM);
+    attackUntil(12_000, _ -> false);
+    assertThat(story.honest()).noneMatch(Story::isFresh);
+
+    story.mesh.filter((_, _, _) -> true);
+    attackUntil(10_000, Story::blocks);
+    attackUntil(2_500, Story::isFresh);
+
+    assertThat(story.honest()).allMatch(Story::isFresh).allMatch(Story::blocks);
+  }
+
+  /** One watermark is enough for a lift, and seat 6 has no finding to hold its own back. */
+  @Test
+  void aSeatThatRecallsNothingStatesNoWatermarkWhileTheOthersDo() {
+    story.mesh.node(6).cutPower();
+    claimWhatNobodyFinds();
+    cutPowerOnceAny(Story::blocks);
+    story.mesh.filter((_, _, frame) -> MessageType.of(frame) != MessageType.CLAIM);
+    start(2, 7);
+
+    story.always(15_000, node -> watermarkOf(node) == Timing.NEVER);
+  }
+
   @Test
   void notesGoOnceTheCertificateIsSaved() {
     for (int i = 0; i < 20; i++) {
@@ -135,6 +162,32 @@ class PowerCutTest {
         .filteredOn(value -> value.getKey().startsWith("vouched-"))
         .hasSizeBetween(1, 8)
         .allMatch(value -> value.getValue().length == 0);
+  }
+
+  private void claimWhatNobodyFinds() {
+    Liar liar = story.capture(0);
+    long quorumMillis = story.mesh.nowMillis();
+    story.mesh.node(1).post(null, accusation(100));
+    story.mesh.node(2).post(null, accusation(42));
+    story.mesh.run(3_000);
+    story.mesh.nodes().forEach(node -> node.takeForEachSync(50));
+    liar.claimInTurn(
+        Timing.NEVER, List.of(), new Finding.Quorum(Stance.ATTACK, Story.TARGET, quorumMillis));
+  }
+
+  private static long watermarkOf(TestNode node) {
+    Vote vote = node.core().sections().get(Sections.Tag.CERTIFICATION, Vote::read);
+    return vote == null ? Timing.NEVER : vote.watermarkMillis();
+  }
+
+  private void attackUntil(long mostMillis, Predicate<TestNode> holds) {
+    for (long millis = 0;
+        millis < mostMillis && !story.honest().stream().allMatch(holds);
+        millis += 100) {
+      Entry attack = Story.verdict(Kind.ATTACK, Story.prefix(attackers++));
+      story.mesh.nodes().subList(0, 2).forEach(node -> node.post(null, attack));
+      story.always(100, Story::blocksIfFresh);
+    }
   }
 
   private static Entry accusation(int confidence) {
