@@ -44,7 +44,7 @@ from scenarios import SCENARIOS, Play
 
 HERE = Path(__file__).resolve().parent
 DEFAULTS = dict(nodes=20, sites=5, liars=-1, tricks="", seed=1, seconds=130, life=600, hold=3600, rate=20.0, post_every=0.5, confirm_every=3.0,
-                look_every=0.4, hurry=6, weigh_every=5.0, story_every=1.5, copies_every=1.0, stagger=0.05, start_patience=90, start_grace=60,
+                look_every=0.4, hurry=6, weigh_every=5.0, story_every=1.5, copies_every=1.0, stagger=0.05, start_patience=90,
                 drivers=1, warm_up=3, linger=14, relayed=False, jvm="", captives=0, preloaded=False,
                 reboots=0.0, power_cuts=0)
 SUITE = [("hostile", {}), ("top-up-restarts", {}), ("roster", {}), ("stalls", {}), ("top-up", {}), ("expiry", {}), ("starved", {}), ("slow", {}),
@@ -59,7 +59,7 @@ def plan_of(name, preset, options):
     plan = {**DEFAULTS, **SCENARIOS[name][1], **preset, **{k: v for k, v in vars(options).items() if k in DEFAULTS and v is not None}}
     most_liars = (plan["nodes"] - 1) // 5
     plan.update(scenario=name, seed=plan["seed"] + plan.pop("next_seed", False), liars=most_liars if plan["liars"] < 0 else plan["liars"])
-    return plan
+    return {**plan, "is_directed": hasattr(SCENARIOS[name][0], "stage")}
 
 
 def build(checkout):

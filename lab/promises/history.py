@@ -9,6 +9,7 @@ from reference import DUE, INF, Reference, Vote, wide_majority
 
 STALE_AFTER = 30
 MILD_DELAY = 0.6  # each way. With more, or short of CPU, a node is held only to what it says when fresh
+FRESH_AFTER = 20  # item 38
 STARTS = ("start", "kill", "wipe", "old")
 STATES = {"allow": "allowed", "deny": "denied"}
 
@@ -99,12 +100,12 @@ class History:
             first_fresh = {view["node"]: view["t1"] for view in reversed(self.of["view"]) if view["state"] == "fresh" and view["t1"] > roster["t1"]}
             ready = sorted(min(first_fresh.get(i, 0 if i in self.hostile else INF), self.recovered(i, roster["t1"])) for i in roster["seats"])
             back = sorted(self.recovered(i, roster["t1"]) for i in before["seats"])[wide_majority(before["seats"]) - 1]
-            before["over"] = roster["t1"] = max(roster["t1"], ready[wide_majority(roster["seats"]) - 1], back if back > roster["t1"] + 20 else 0)
+            before["over"] = roster["t1"] = max(roster["t1"], ready[wide_majority(roster["seats"]) - 1], back if back > roster["t1"] + FRESH_AFTER else 0)
 
     def recovered(self, node, t):
         """Item 38: when a node must be fresh, from `t` on. Without this bound, staleness would excuse itself."""
-        spans = [(fault["t0"], fault["t1"] + (60 if fault["kind"] in STARTS else 20)) for fault in self.of["fault"][1:] if node in fault["nodes"]]
-        return next(end for _, end in merged(spans + [(t, t + 20)]) if end > t)
+        spans = [(fault["t0"], fault["t1"] + FRESH_AFTER) for fault in self.of["fault"][1:] if node in fault["nodes"]]
+        return next(end for _, end in merged(spans + [(t, t + FRESH_AFTER)]) if end > t)
 
     def read_faults(self):
         self.faults, self.cut_off, harmed = collections.defaultdict(list), collections.defaultdict(list), collections.defaultdict(list)
@@ -112,11 +113,9 @@ class History:
         for view in self.of["view"]:
             fresh[view["node"]] += [view["t0"]] * (view["state"] == "fresh")
         for fault in self.of["fault"]:
-            nodes, grace = fault["nodes"], 20
+            nodes, grace = fault["nodes"], FRESH_AFTER
             if fault is self.of["fault"][0]:  # the first start, which lasts until all are fresh
                 grace = 0
-            elif fault["kind"] in STARTS:  # docs/promise-list.md: a start has no promised time, and gets 60 s
-                grace = max(60, self.plan["start_grace"])
             elif fault["kind"] == "partial" or fault["kind"] == "delay" and fault["high"] <= MILD_DELAY:
                 continue
             elif fault["kind"] == "bridge":
@@ -133,7 +132,7 @@ class History:
                     self.cut_off[i].append((fault["stopped"], fault["resumed"]))
             for i in nodes:
                 self.faults[i].append(fault)
-                alone = grace >= 60 and 3 * len(nodes) <= len(self.nodes)  # among running peers, a start is over once the node is fresh
+                alone = grace and fault["kind"] in STARTS and 3 * len(nodes) <= len(self.nodes)  # among running peers, a start is over once the node is fresh
                 back = min((t + DUE for t in fresh[i] if t > fault["t1"]), default=INF) if alone else INF
                 harmed[i].append((fault["t0"], min(fault["t1"] + grace, back)))
         for i in self.nodes:
@@ -142,19 +141,21 @@ class History:
             harmed[line["node"]].append((line["t"] - 2, INF))
         harmed = {i: merged(harmed[i]) for i in self.nodes}
         edges = sorted({t for spans in harmed.values() for span in spans for t in span} | {roster["t0"] for roster in self.rosters} | {INF})
-        no_majority, too_few, no_writes = [], [], []
+        no_majority, too_few = [], []
         for start, end in zip(edges, edges[1:]):
-            seats = self.seats_at(start)
-            in_touch = sum(not any(a <= start < b for a, b in harmed[i]) for i in seats - self.hostile)
-            if 2 * in_touch <= len(seats):
+            if not self.are_enough(harmed, start, lambda seats: len(seats) // 2 + 1):
                 no_majority.append((start, end))
-            if 2 * in_touch <= len(seats) + (len(seats) - 1) // 5:
+            if not self.are_enough(harmed, start, wide_majority):
                 too_few.append((start, end))
-            if in_touch < wide_majority(seats):
-                no_writes.append((start, end))
-        self.too_few_to_write = merged(no_writes)
-        self.too_few_for_fresh = merged(too_few)
+        self.too_few = merged(too_few)  # to write, or to be fresh
         self.apart = {i: merged(harmed[i] + no_majority) for i in self.nodes}
+
+    def are_enough(self, harmed, t, needed):
+        """Item 49: while a roster waits for seats that have yet to come, the old one is in force, and owes all that it did."""
+        *_, before, seats = [set()] + [roster["seats"] for roster in self.rosters if roster["t0"] <= t]
+        in_touch = {i for i in self.nodes if i not in self.hostile and not any(a <= t < b for a, b in harmed[i])}
+        to_come = {i for i in seats - before if t < harmed[i][0][1]} if len(in_touch & before) >= needed(before) else set()
+        return len(seats & (in_touch | to_come)) >= needed(seats)
 
     def read_reach(self):
         """A seat is out of reach while it is paused or cut off, and from a kill until it is fresh again, or should be. A slow seat is in reach."""
@@ -171,12 +172,11 @@ class History:
                 if fault["kind"] in ("pause", "cut", "bridge"):
                     spans.append((fault["t0"], fault["t1"]))
                 elif fault["kind"] in STARTS:
-                    spans.append((fault["t0"], min([fault["t1"] + 60] + [t for t in fresh if t > fault["t1"]][:1])))
+                    spans.append((fault["t0"], min([fault["t1"] + FRESH_AFTER] + [t for t in fresh if t > fault["t1"]][:1])))
             self.away[i] = merged(spans)
         # Seats that were too few stay so until the roster that makes them enough must be in force.
-        waits = [(roster["t0"], roster["t1"]) for roster in self.rosters[1:] if touches(self.too_few_for_fresh, roster["t0"], roster["t0"])]
-        self.too_few_for_fresh = merged(self.too_few_for_fresh + waits)
-        self.too_few_to_write = merged(self.too_few_to_write + waits)
+        waits = [(roster["t0"], roster["t1"]) for roster in self.rosters[1:] if touches(self.too_few, roster["t0"], roster["t0"])]
+        self.too_few = merged(self.too_few + waits)
         self.returns = {end + 0.001 for spans in self.away.values() for _, end in spans if end < INF}
 
     def out_of_reach(self, t0, t1):
@@ -186,10 +186,14 @@ class History:
         return not touches(self.apart[node], t0, t1)
 
     def can_write(self, node, t0, t1):
-        return self.connected(node, t0, t1) and not touches(self.too_few_to_write, t0, t1)
+        return self.connected(node, t0, t1) and not touches(self.too_few, t0, t1)
 
     def long_cut(self, node, t0, t1):
         return any(start + STALE_AFTER < t0 and t1 < end for start, end in self.cut_off[node])
+
+    def cannot_know(self, node, due, t):
+        """Whether one cut has kept the node from the mesh since before something was due."""
+        return any(start < due and t < end for start, end in self.cut_off[node])
 
     def befell(self, node, kinds, t0, t1):
         return any(fault["kind"] in kinds and fault["t0"] <= t1 and t0 <= fault["t1"] for fault in self.faults[node])
@@ -234,7 +238,7 @@ class History:
             self.views[line["node"]].append({**line, "t0": pauses[0]["resumed"]} if pauses else line)
         for line in sorted(self.of["event"] + self.of["open"], key=lambda line: (line["t"], line["k"] == "event")):
             self.events[line["node"]].append(line)
-        shown = {prefix for line in self.of["view"] for prefix in line["add"]} | {line["prefix"] for line in self.of["event"]}
+        shown = {prefix for line in self.of["view"] for prefix in line["add"] + line.get("uncertified", [])} | {line["prefix"] for line in self.of["event"]}
         self.votes = {prefix: [] for prefix in shown | set(self.stories)}
         for request in self.requests.values():
             node = request["node"]
@@ -244,6 +248,7 @@ class History:
                     self.votes[prefix].append(Vote(node, stance, hundredths, request["sent"], request["acked"], node not in self.liars))
         known = {}
         self.references = {prefix: known.get(key := tuple(votes)) or known.setdefault(key, Reference(votes, self)) for prefix, votes in self.votes.items()}
+        self.sent_quorums = {prefix: self.references[prefix].crossed_when_sent for prefix in self.stories if prefix not in self.changes}
         self.references |= {prefix: Reference(self.votes[prefix], self, changes) for prefix, changes in self.changes.items()}
 
     def name(self, prefix):

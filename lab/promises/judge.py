@@ -119,7 +119,7 @@ class Judge(LogRules, FeatureRules):
 
     def run(self):
         self.found.broken += [line["why"] for line in self.of["broken"]] + ["the run did not end"] * (not self.of["end"])
-        self.stale_lifts, self.rightly_stale, delays = [], 0, []
+        self.rightly_stale, delays = 0, []
         self.judge_logs()
         self.judge_posting()
         self.judge_agreement({node: self.judge_views(node) for node in list(self.views)})
@@ -142,6 +142,4 @@ class Judge(LogRules, FeatureRules):
                                 + ", ".join(f"{count} {kind}" for kind, count in collections.Counter(f["kind"] for f in self.of["fault"]).items()))
         if self.rightly_stale:
             self.found.notes.append(f"held to their blocks alone: {self.rightly_stale} stale answers of connected nodes with too few seats in touch to be fresh")
-        if self.stale_lifts:
-            self.found.notes.append(f"not counted: {len(self.stale_lifts)} wrong lifts marked stale, such as {self.stale_lifts[0]}")
         return self.found

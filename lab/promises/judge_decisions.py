@@ -7,6 +7,7 @@ from history import History, touches
 from reference import DUE, INF, SKEW
 
 ROUNDING = 0.0002  # of a share, as the API prints it
+WRONG_BLOCKS = {"never": "no_false_block", "lifted": "lift_arrives", "expired": "block_expires"}
 
 
 class Tally(collections.namedtuple("Tally", "share sites")):
@@ -70,7 +71,58 @@ class DecisionRules(History):
             for on, a, _ in pieces[1:]:
                 if not on and not self.befell(node, ("kill", "wipe", "old"), starts[a - 1], ends[a]):
                     self.judge_lift(node, prefix, ends[a], answers[a]["state"])
+        self.judge_rows(node, answers)
         return stretches
+
+    def judge_rows(self, node, answers):
+        """All that a list enforces, certified or not, and however the list is marked."""
+        held, waiting, had, lacked = set(), {}, set(), set()
+        owed = sorted((t + DUE, prefix) for prefix, t in self.sent_quorums.items() if t < self.references[prefix].crossed)
+        for before, answer in zip([None, *answers], answers):
+            t0, t1, flips = answer["t0"], answer["t1"], set(answer.get("uncertified", []))
+            was = {prefix: (prefix in held or prefix in waiting, prefix not in waiting) for prefix in (*answer["add"], *answer["drop"], *flips)}
+            held = (held | set(answer["add"])) - set(answer["drop"])
+            waiting = {prefix: waiting.get(prefix, t1) for prefix in flips ^ waiting.keys()}
+            for prefix, (was_on, was_certified) in was.items():
+                on = prefix in held or prefix in waiting
+                if before and on != was_on and not answer["bound"]:
+                    self.judge_change(node, prefix, on, before["t0"], t0, t1, prefix in had if on else was_certified)
+                had |= {prefix} if on else set()
+            for prefix, since in waiting.items() if answer["state"] == "fresh" else ():
+                self.found.tested["no_false_block"] += prefix in flips
+                for state, rule in WRONG_BLOCKS.items():
+                    if prefix not in held | lacked and self.references[prefix].holds(state, t0, t1):
+                        lacked.add(prefix)
+                        self.fail(rule, t0, f"{self.where(node, t0)}, fresh, enforces {self.name(prefix)} without a certificate")
+                if prefix not in lacked and t0 - max(since, answers[answer["since"]]["t1"]) > DUE and self.can_write(node, t0 - DUE, t1):
+                    lacked.add(prefix)
+                    self.fail("agreement", t0, f"{self.where(node, t0)}, fresh, has enforced {self.name(prefix)} for 10 s without a certificate")
+            while owed and owed[0][0] <= t0:
+                due, prefix = owed.pop(0)
+                reference = self.references[prefix]
+                if t1 < min(reference.crossed + DUE, reference.may_clear_from, reference.may_expire_from) and prefix not in held and self.can_write(node, due - DUE, t1):
+                    self.fail("block_arrives", t0, f"{self.where(node, t0)} lacks {self.name(prefix)} {t0 - due + DUE:.1f} s after the deciding post was sent")
+
+    def judge_change(self, node, prefix, on, before, t0, t1, knew):
+        """Items 6, 7 and 33 at a stale node that is not connected. It may keep an old answer, but may not change to a wrong one.
+
+        The change came after `before`, and was seen from `t0` to `t1`. `knew`: the node had lifted the block that it begins, or had the certificate of the one that it drops.
+        """
+        reference = self.references[prefix]
+        if prefix in self.changes or self.befell(node, ("old",) if on else ("old", "wipe", "rebuilt"), before, t1):
+            return  # with its disk a node loses what it knew, and by item 9 it answers all the same
+        self.found.tested["no_false_lift"] += not on
+        for state, rule in [("lifted", "lift_arrives"), ("expired", "block_expires")] if on else [("block", "no_false_lift")]:
+            returns = on and knew and state == "lifted" and not reference.may_return
+            due = reference.since(state, t0 if returns else before, t1)
+            if due is None or self.cannot_know(node, due, t1) and not (returns or knew and not on):
+                continue
+            if on or not reference.may_have_run_out(self.last_current(node, before), t1):
+                self.fail(rule, t1, f"{self.where(node, t1)}, stale, {'blocks' if on else 'drops'} {self.name(prefix)} {t1 - due:.1f} s after it was due to be {state}")
+
+    def last_current(self, node, t):
+        return next((view["t0"] for view in reversed(self.views[node]) if view["t0"] <= t and (
+            view["state"] == "fresh" or view["state"] == "stale" and self.connected(node, view["t0"] - DUE, view["t1"]))), -INF)
 
     def wrong_view(self, node, prefix, state, due, wrong, before, spell):
         first, last = wrong[0], wrong[-1]
@@ -94,30 +146,36 @@ class DecisionRules(History):
     def judge_events(self, node, delays):
         views, copy, opened, heard, seen = self.views[node], set(), -INF, 0, set()
         answered = [view for view in views if view["state"] != "silent"]
-        arrivals = [view["t1"] for view in answered]
+        arrivals, enforced, had = [view["t1"] for view in answered], set(), set()
         for k, event in enumerate(self.events[node]):
             if event["k"] == "open":
                 copy, opened, unheard = set() if event["afresh"] else copy, event["t"], heard
                 continue
             t, prefix, reference = event["t"], event["prefix"], self.references[event["prefix"]]
-            (copy.add if event["on"] else copy.discard)(prefix)
+            is_certified, is_change = not event.get("uncertified"), event["on"] != (prefix in enforced) and not event["resent"]
+            (copy.add if event["on"] and is_certified else copy.discard)(prefix)
+            (enforced.add if event["on"] else enforced.discard)(prefix)
             # The change may be as old as the last answer that came well before it, or as the gap in the stream.
             earlier, heard = bisect.bisect_left(arrivals, t - 1.5), t
             t0 = min(answered[earlier - 1]["t0"] if earlier else 0, unheard if t - opened < 3 else INF)
             bound, mark = not event["stale"] or self.connected(node, t0 - DUE, t), "stale" if event["stale"] else "fresh"
+            if is_change and not bound:
+                self.judge_change(node, prefix, event["on"], t0, t0, t, prefix in had if event["on"] else is_certified)
+            had |= {prefix} if event["on"] else set()
             if event["on"]:
-                if prefix not in seen and not event["resent"] and self.connected(node, reference.crossed, t) and reference.crossed < INF:
+                if is_certified and prefix not in seen and not event["resent"] and self.connected(node, reference.crossed, t) and reference.crossed < INF:
                     delays.append(max(0, t - reference.crossed))
-                seen.add(prefix)
-                for state, rule in ("never", "no_false_block"), ("lifted", "lift_arrives"), ("expired", "block_expires"):
+                seen |= {prefix} if is_certified else set()
+                for state, rule in WRONG_BLOCKS.items():
                     if reference.holds(state, t0, t) and (bound or self.has_no_reason(node, prefix, t0, t)):
                         self.fail(rule, t, f"{self.where(node, t)} announces a block of {self.name(prefix)}, marked {mark}")
                 continue
             if reference.holds("block", t0, t) and t >= reference.may_clear_from or reference.holds("block", t0, t) and t >= reference.may_expire_from:
                 back = next((e["t"] - t for e in self.events[node][k:] if e.get("prefix") == prefix and e["on"]), INF)
                 text = f"{self.where(node, t)} announces a lift of {self.name(prefix)}, marked {mark}, and has it back after {back:.2f} s"
-                self.fail("no_false_lift", t, text, back) if bound else self.stale_lifts.append(f"at {t:.1f} s, {text}")
-            else:
+                if bound:
+                    self.fail("no_false_lift", t, text, back)
+            elif is_certified or reference.crossed + DUE < t0:
                 self.judge_lift(node, prefix, t, mark)
         # The copy must equal the list wherever both have stood still at the end.
         held, end = set(), views[-1]["t1"] if views else 0
@@ -156,7 +214,7 @@ class DecisionRules(History):
 
         def may_be_stale(view):
             """With (N + f) / 2 seats or fewer in touch. Being connected, it still owes every block and lift: see `bound`."""
-            return view["state"] == "stale" and touches(self.too_few_for_fresh, view["t0"], view["t1"])
+            return view["state"] == "stale" and touches(self.too_few, view["t0"], view["t1"])
 
         self.rightly_stale += sum(may_be_stale(view) and self.connected(node, view["t0"], view["t1"]) for view in views)
         for wrong, group in itertools.groupby(views, lambda view: view["state"] != "fresh" and self.connected(node, view["t0"], view["t1"]) and not may_be_stale(view)):

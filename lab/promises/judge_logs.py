@@ -2,7 +2,7 @@
 import collections
 
 from history import STALE_AFTER, History
-from reference import DUE, INF
+from reference import DUE, INF, wide_majority
 
 ENTRIES_A_SECOND = 750  # docs/api.md: a node refuses no post below that
 
@@ -129,7 +129,7 @@ class LogRules(History):
                         break
 
     def judge_posting(self):
-        """A connected node that has written since its start acknowledges every verdict."""
+        """A connected node acknowledges every verdict, if it has written since its start or should have."""
         wrote, waits = collections.defaultdict(list), []
         for request in self.requests.values():
             if request["acks"]:
@@ -143,12 +143,18 @@ class LogRules(History):
             for one in request["tries"] if node not in self.hostile and not request["entries"][0][1].startswith("is-") else []:
                 if any(line["t"] < one["t1"] and one["t0"] < line["t"] + DUE for line in self.of["thinned"]):
                     continue  # item 27 gives 10 s to find the way round a cut
-                if self.can_write(node, one["t0"], one["t1"]) and writes_from[node, max(t for t in started[node] if t <= one["t0"])] < one["t0"]:
+                has_written = writes_from[node, max(t for t in started[node] if t <= one["t0"])] < one["t0"]
+                if self.can_write(node, one["t0"], one["t1"]) and (has_written or self.must_have_resumed(node, one["t0"], one["t1"])):
                     self.found.tested["available"] += 1
                     waits.append(one["t1"] - one["t0"])
                     if one["code"] != 200 and not (one["code"] == 429 and self.was_hasty(node, one["t1"])):
                         self.fail("available", one["t0"], f"{self.where(node, one['t0'])} answered {one['code']}: {one['detail']}")
         self.note_times("seconds to an acknowledgement at a connected node", waits)
+
+    def must_have_resumed(self, node, t0, t1):
+        """Item 38. After a reboot a node waits for W other seats, and where a scenario takes more than the data folder, for an operator."""
+        seats = self.seats_at(t0)
+        return not self.plan.get("is_directed") and sum(self.connected(i, t0, t1) for i in seats - self.hostile - {node}) >= wide_majority(seats)
 
     def was_hasty(self, node, t):
         """Whether the node was offered more than its rate in some second of the last 20."""
@@ -160,7 +166,7 @@ class LogRules(History):
         self.found.notes.append(f"posts refused with 429: {len(refused)}" + "".join(f", such as at {one['t0']:.1f} s: {one['detail']}" for one in refused[:1]))
 
     def judge_writing(self):
-        """`available` asks nothing of a node that has not written since its start."""
+        """In a directed scenario, `available` asks nothing of a node that has not written since its start."""
         for line in self.of["must_write"]:
             request = self.requests[line["id"]]
             self.found.tested["returns"] += 1

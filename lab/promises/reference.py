@@ -5,6 +5,7 @@ time (from acknowledged honest verdicts at 21%) and a latest possible one (from 
 Between the two, either answer is right.
 """
 import collections
+import functools
 import itertools
 import math
 
@@ -56,6 +57,8 @@ class Reference:
         self.may_block_from = next((t for t, _ in possible["attack"]), INF)
         self.may_clear_from = next((t for t, _ in possible["clear"]), INF)
         self.crossed = next((t - DUE for t, _ in certain["attack"]), INF)
+        self.may_return = any(at + SKEW >= cleared for _, at in possible["attack"] for _, cleared in possible["clear"][:1])
+        self.certain = certain["attack"]
         self.may_expire_from = min((vote.sent for vote in votes), default=0) + lasts - SKEW
         edges = {0, INF, *(t for steps in (*possible.values(), *certain.values()) for t, _ in steps)}
         edges |= {at + lasts - SKEW for _, at in certain["attack"]} | {at + lasts + DUE + SKEW for _, at in possible["attack"]}
@@ -107,9 +110,23 @@ class Reference:
                 steps.append((t, best))
         return steps
 
-    def certain_attacks(self):
+    @functools.cached_property
+    def crossed_when_sent(self):
+        """As `crossed`, but a post to a node that owes its 200 counts from its sending. So a slow 200 buys no time."""
+        def is_owed(vote):
+            return vote.acked < INF and self.run.can_write(vote.node, vote.sent - DUE, vote.sent + DUE)
+
+        steps = self.certain_attacks([vote._replace(acked=vote.sent) if is_owed(vote) else vote for vote in self.votes])
+        return next((t - DUE for t, _ in steps), INF)
+
+    def may_have_run_out(self, current, t):
+        """For a node that was last current at that time, and may have heard of no renewal since."""
+        owed = max((at for due, at in self.certain if due <= current), default=-INF)
+        return t >= max(self.may_expire_from, owed + self.run.life + self.run.hold - SKEW)
+
+    def certain_attacks(self, votes=None):
         """Steps (due from, earliest certain time of a quorum), under every roster that may have been in force meanwhile."""
-        votes, steps = [vote for vote in self.votes if vote.stance == "attack" and vote.truthful and vote.acked < INF], []
+        votes, steps = [vote for vote in votes or self.votes if vote.stance == "attack" and vote.truthful and vote.acked < INF], []
         for t in sorted({tenth_up(vote.acked) for vote in votes} | {roster["t1"] + 1.1 for roster in self.run.rosters[1:]}):
             live = [v for v in votes if v.acked <= t < v.sent + self.run.life - DUE - SKEW]
             best = min(quorum_time([(v.sent, v.acked + SKEW, v.node, v.hundredths * self.run.least_weight[v.node]) for v in live if v.node in roster["seats"]],
@@ -156,4 +173,7 @@ class Reference:
         return cleared > max((at for t, at in self.possible("attack") if t <= t1), default=-INF) + SKEW
 
     def holds(self, state, t0, t1):
-        return any(start <= t0 and t1 < end for start, end in self.spans[state])
+        return self.since(state, t0, t1) is not None
+
+    def since(self, state, t0, t1):
+        return next((start for start, end in self.spans[state] if start <= t0 and t1 < end), None)

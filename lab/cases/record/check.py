@@ -13,6 +13,7 @@ from load import entries_of
 
 INF, DUE, SLACK = math.inf, 10, .8  # SLACK: how far the time of the mesh may be from that of the client; rule 45,88 checks it
 when = functools.lru_cache(None)(rig.seconds)
+SETTLES = 20  # item 38: after any fault, a start too
 REFUSED = (400, 401, 403, 408, 413, 422, 429)
 
 
@@ -72,11 +73,10 @@ class Check:
                 stop = max([e["t0"], *(x["t1"] for x in self.by["status"] if x["n"] in e["nodes"] and x["code"] == 200 and x["t1"] < e["t1"])])
                 faults[k] = {**e, "t0": stop}
                 faults.append({**e, "t1": stop, "kind": "new-key", "soft": True, "new_key": False})
-        settling = lambda e: 20 if "pairs" in e or "soft" in e or e["kind"] == "pause" else 40
 
         @functools.lru_cache(None)
         def sizes(t, settled):
-            active = [e for e in faults if (e["t0"] - .2 <= t < e["t1"] + settling(e) if settled else e["t0"] + 1 <= t < e["t1"] - 1 and "soft" not in e)]
+            active = [e for e in faults if (e["t0"] - .2 <= t < e["t1"] + SETTLES if settled else e["t0"] + 1 <= t < e["t1"] - 1 and "soft" not in e)]
             away = {n for e in active if "pairs" not in e for n in e["nodes"]} | ({self.liar} if self.hostile and settled else set())
             cut = {frozenset(pair) for e in active for pair in e.get("pairs", [])}
             def reach(n):
@@ -85,9 +85,10 @@ class Check:
                     seen += [b for b in range(self.N) if b not in seen and b not in away and frozenset((a, b)) not in cut]
                 return sum(b < self.N for b in seen)
             return [0 if n in away else reach(n) for n in self.all]
-        points = [t for e in faults for t in (e["t0"] - .2, e["t0"] + 1, e["t1"] - 1, e["t1"] + settling(e))]
+        points = [t for e in faults for t in (e["t0"] - .2, e["t0"] + 1, e["t1"] - 1, e["t1"] + SETTLES)]
         self.connected = [spans_where(points, lambda t: 2 * sizes(t, True)[n] > self.N) for n in self.all]
         self.wide = [spans_where(points, lambda t: sizes(t, True)[n] >= self.W) for n in self.all]
+        self.wide_besides = [spans_where(points, lambda t: sizes(t, True)[n] >= min(self.N, self.W + (n < self.N))) for n in self.all]
         self.any_wide = spans_where(points, lambda t: max(sizes(t, True)) >= self.W)
         self.calm = spans_where(points, lambda t: sorted(sizes(t, True))[self.hostile] == self.N - self.hostile)
         self.minority = [spans_where(points, lambda t: 2 * sizes(t, False)[n] <= self.N) for n in self.all]
@@ -221,8 +222,11 @@ class Check:
                 self.hold_that("55,155,156,167 a bad request is refused", code == q["bad"] or (q["bad"], code) == (422, 503), e, q["bad"], code, got)
             if within(self.minority[n], e["t0"], e["t1"]):
                 self.hold_that("73 no 200 without a majority", code != 200, e, got)
-            if not q["bad"] and not q["confirms"] and e.get("patience", 8) == 8 and within(self.wide[n], e["t0"], e["t1"]) and "it waits for" not in got.get("detail", "") * self.befell(n, 0, e["t0"], "reboot", "wipe", "old"):
-                self.hold_that("27 no 503 while a majority is in reach", code in (200, 429), e, code, got)
+            if not q["bad"] and not q["confirms"] and e.get("patience", 8) == 8 and within(self.wide[n], e["t0"], e["t1"]):
+                # Item 118: after a reboot a node waits for W seats besides itself, but only until it has had them in reach.
+                booted = max((x["t1"] for x in self.own[n] if x["kind"] in ("reboot", "wipe", "old") and x["t0"] <= e["t0"]), default=INF)
+                may_wait = "it waits for" in got.get("detail", "") and booted < INF and not any(booted < b and a <= e["t0"] for a, b in self.wide_besides[n])
+                self.hold_that("27 no 503 while a majority is in reach", code in (200, 429) or may_wait, e, code, got)
         for e in self.by["pipeline"]:
             firsts = [self.place[r][0] for r in e["rs"] if r in self.place]
             self.hold_that("28 pipelined requests are logged in order", firsts == sorted(firsts), self.requests[e["rs"][0]], firsts)
@@ -412,10 +416,12 @@ class Check:
             starts, ends = [e["t0"] for e in polls], [e["t1"] for e in polls]
             fresh, every = [k for k, e in enumerate(polls) if not e["stale"]], range(len(polls))
             linked = [k for k, e in enumerate(polls) if within(self.connected[n], e["t0"], e["t1"])]
+            wide = [k for k, e in enumerate(polls) if within(self.wide[n], e["t0"], e["t1"])]
             firsts = [k for k in fresh if k and (polls[k - 1]["stale"] or starts[k] - starts[k - 1] > 3 or ends[k] - starts[k] > 3)]
             runs = [(a, fresh[bisect_left(fresh, b) - 1] + 1) for a, b in zip([0, *firsts], [*firsts, len(polls)])] if fresh else []
             rules = [("block", False, fresh, "5,7,31,32,34,36 a fresh list has every due block"), ("block", False, linked, "5 a connected node has every due block, fresh or not"),
                      ("block", False, firsts, "36,37,68 the first fresh list after a fault has every due block"), ("lifted", True, fresh, "33,36 a fresh list has no lifted block"),
+                     ("lifted", True, wide, "33 a node with a wide majority has no lifted block, however marked"),
                      ("ended", True, every, "34 no list has a block after its hold"), ("innocent", True, every, "6,14,15,31 no list has a block without a quorum")]
             for prefix in {*turns, *self.votes}:
                 truth, stretches = self.truth(prefix), self.stretches(turns.get(prefix, []), len(polls))
@@ -424,8 +430,11 @@ class Check:
                         lo, hi = bisect_left(starts, t0), bisect_right(ends, t1)
                         if bisect_left(among, hi) > bisect_left(among, lo):
                             bad = [k for a, b, held in stretches if held == wrong for k in among[bisect_left(among, max(a, lo)):bisect_left(among, min(b, hi))]]
-                            bad = [k for k in bad if not (kind == "lifted" and self.row(n, prefix, polls[k])[2])]  # the row itself says stale
+                            bad = [k for k in bad if not (among is fresh and kind == "lifted" and self.row(n, prefix, polls[k])[2])]  # the row itself says stale
                             self.hold_that(rule, not bad, polls[bad[0]] if bad else {}, prefix, len(bad), "answers until", bad and round(ends[bad[-1]] - self.zero, 2), "; owed from", round(t0 - self.zero, 2))
+                for a, _, held in stretches[1:]:  # a stale list may stay as it was, but not change for the worse
+                    if polls[a]["stale"] and not self.befell(n, starts[a - 1], ends[a], "old", *["wipe"] * (not held)):
+                        self.hold_that("7,33 no stale list drops a due block or begins a lifted one", not self.is_wrong_change(n, prefix, held, starts[a - 1], ends[a]), polls[a], prefix, "begins" if held else "drops")
                 if prefix in self.asked_about:
                     seen[prefix] += [(ends[max(a, c)], starts[min(b, d) - 1], held, n) for a, b, held in stretches for c, d in runs if min(b, d) > max(a, c) + 5]
             for e in polls:
@@ -445,6 +454,17 @@ class Check:
         for prefix, spans in seen.items():
             apart = [(max(a, c), n, m) for a, b, held, n in spans if held for c, d, other, m in spans if not other and min(b, d) - max(a, c) > DUE]
             self.hold_that("35,89 no two fresh nodes differ for 10 s", not apart, {"t": apart[0][0]} if apart else {}, prefix, apart[:1])
+
+    def is_wrong_change(self, n, prefix, begins, t0, t1):
+        """Unless one cut has kept the node from the mesh since before that was due, or a block has reached the end that it was last given."""
+        truth = self.truth(prefix)
+        due = next((a for a, b in truth["lifted" if begins else "block"] if a <= t0 and t1 <= b), None)
+        if due is None or within(self.narrow[n], due, t1) and (begins or not self.last_row(n, prefix, t0)[1]):
+            return False
+        return begins or t1 < when(self.last_row(n, prefix, t0)[0]) - SLACK
+
+    def last_row(self, n, prefix, t):
+        return next(row for _, at, row in reversed(self.rows[n, prefix]) if at <= t and row)
 
     @functools.cached_property
     def asked_about(self):
@@ -510,8 +530,6 @@ class Check:
             n, prefix, got, t0, t1 = e["n"], e["p"], e["got"], e["t0"], e["t1"]
             state, truth, (low, high, few, many) = got["state"], self.truth(prefix), self.bounds(prefix, "attack", e)
             least, most, _, _ = self.bounds(prefix, "clear", e)
-            if got["stale"] and self.befell(n, t0 - 150, t1, "wipe") and any(v[2] == self.liar for v in self.votes.get(prefix, ())):
-                continue  # known: until it has the certificates, a wiped node counts every seat in full
             self.hold_that("42 support is never too high", got["support"] <= high + 2e-4 and got["clear"] <= most + 2e-4 and got["sites"] <= many, e, got, high, most)
             if not got["partial"]:
                 self.hold_that("42,80,87 support is whole unless partial", got["support"] >= low - 2e-4 and got["clear"] >= least - 2e-4 and got["sites"] >= few, e, got, low, least)
@@ -578,12 +596,13 @@ class Check:
 
     def rule_events(self):
         for n in self.all:
-            mirror, listed, touched, opened, heard = set(), set(), {}, INF, 0
+            mirror, listed, touched, opened, heard, resent = set(), set(), {}, INF, 0, set()
             lines = [(e["t1"] + 2 if e["k"] == "blocks" else e["t"], e) for kind in ("stream", "events", "stream_end", "blocks") for e in self.by[kind] if e["n"] == n]
             for t, e in sorted(lines, key=lambda line: line[0]):
                 if e["k"] == "stream":
                     if e["asked"] != "0":
                         self.hold_that("52,161 a stream resumes, or says that it resends", e["given"] == e["asked"] or e["given"] == "0" and self.befell(n, heard - 1, t), e, e)
+                    resent |= mirror
                     opened, heard, mirror = t, t, set() if e["given"] == "0" else mirror
                 elif e["k"] == "stream_end":
                     opened = INF
@@ -592,8 +611,10 @@ class Check:
                         self.hold_that("52,162 each event is a change", (state == "block") != (prefix in mirror), e, prefix, state)
                         (mirror.add if state == "block" else mirror.discard)(prefix)
                         touched[prefix], truth, at = t, self.truth(prefix), when(time)
+                        is_new = t > opened + 1 and prefix not in resent
+                        resent.discard(prefix)
                         if state == "block":
-                            self.hold_that("6,33 no event blocks a free prefix", not any(within(truth[k], at, at) for k in ["innocent", "ended"] + ["lifted"] * (not stale)), e, prefix, stale, time)
+                            self.hold_that("6,33 no event blocks a free prefix", not any(within(truth[k], at, at) for k in ["innocent", "ended"] + ["lifted"] * (not stale or is_new)), e, prefix, stale, time)
                         elif state not in ("allowed", "denied"):
                             self.hold_that("7,32,85,86 no event ends a due block, stale or not", not within(truth["block"], at, at), e, prefix, state, stale, time)
                 else:
@@ -771,6 +792,8 @@ def plant(record, base, part):
     ok = lambda e: e.get("code") == 200
     at = lambda e, kind: within(base.truth(e["p"])[kind], e["t0"], e["t1"]) and not e["p"].startswith("99.")
     some = lambda e, kind: next((p for p in sorted(base.asked_about) if not p.startswith("99.") and within(base.truth(p)[kind], e.get("t0", e.get("t")) - 3, e.get("t1", e.get("t")) + 3)), None)
+    stale_change = lambda e, kind: e["stale"] and not base.befell(e["n"], e["t0"] - 30, e["t1"]) and next(
+        (p for p in sorted(base.asked_about) if not p.startswith("99.") and within(base.truth(p)[kind], e["t0"] - 45, e["t1"] + 3) and base.is_wrong_change(e["n"], p, True, e["t0"] - 3, e["t1"])), None)
     got = lambda **fields: lambda e: e["got"].update(fields)
     seen = lambda e: e["r"] in base.place and len(base.tries[e["r"]]) == 1 and ok(e)
     plants = [
@@ -791,6 +814,11 @@ def plant(record, base, part):
         ("a list lacks a block", "pooled", lambda e: not e["stale"] and some(e, "block"), lambda e: e["gone"].append(some(e, "block")), "blocks", "5,7,31"),
         ("a list has a false block", "pooled", bool, lambda e: e["put"].update({"1.2.3.0/24": [rig.iso(e["t0"]), True]}), "blocks", "6,14"),
         ("a lifted block returns", "pooled", lambda e: not e["stale"] and some(e, "lifted"), lambda e: e["put"].update({some(e, "lifted"): [rig.iso(e["t0"]), True]}), "blocks", "33,36"),
+        ("a lifted block returns in a stale list", "pooled", lambda e: stale_change(e, "lifted"), lambda e: e["put"].update({stale_change(e, "lifted"): [rig.iso(e["t0"]), True, True]}), "blocks", "7,33 no stale"),
+        ("a lifted block stays, marked, in a calm", "pooled", lambda e: within(base.calm, e["t0"], e["t1"]) and some(e, "lifted"), lambda e: e["put"].update({some(e, "lifted"): [rig.iso(e["t0"]), True, True]}), "blocks", "33 a node with"),
+        ("stale 25 s after a start", "pooled", lambda e: not e["stale"] and within(base.wide[e["n"]], e["t0"], e["t1"]) and base.befell(e["n"], e["t0"] - 25, e["t0"]), lambda e: e.update(stale=True), "marks", "38 a node"),
+        ("a 503 long after a reboot", "try", lambda e: seen(e) and within(base.calm, e["t0"], e["t1"]) and not base.requests[e["r"]]["confirms"] and base.befell(e["n"], 0, e["t0"], "reboot", "wipe", "old"),
+         lambda e: e.update(code=503, got=dict(detail="it waits for seats")), "posts", "27 "),
         ("fresh in a cut", "pooled", lambda e: within(base.narrow[e["n"]], e["t0"] - 30, e["t1"]), lambda e: e.update(stale=False), "marks", "8 stale"),
         ("stale with no fault", "pooled", lambda e: not e["stale"] and within(base.calm, e["t0"], e["t1"]), lambda e: e.update(stale=True), "marks", "38 a node"),
         ("support is short", "prefix", lambda e: ok(e) and not e["got"]["partial"] and base.bounds(e["p"], "attack", e)[0] > .01, got(support=0), "prefixes", "42,80"),

@@ -58,6 +58,7 @@ final class NodePoller {
       Condition marked = markOf(reply);
       if (reply.status() == 200) {
         blocks = new HashSet<>();
+        var uncertified = new ArrayList<String>();
         for (JsonNode block : reply.body().path("blocks")) {
           String prefix = block.path("prefix").asString();
           // A fresh node owes the certificate of a block that is due.
@@ -66,6 +67,12 @@ final class NodePoller {
               || before.contains(prefix)) {
             blocks.add(prefix);
           }
+          if (marked == Condition.FRESH && !block.path("certified").asBoolean()) {
+            uncertified.add(prefix);
+          }
+        }
+        if (!uncertified.isEmpty()) {
+          mesh.history().add(new HistoryEvent.Uncertified(node, uncertified));
         }
       }
       Condition status =

@@ -15,6 +15,7 @@ public sealed interface HistoryEvent
         HistoryEvent.Harmed,
         HistoryEvent.Healed,
         HistoryEvent.Look,
+        HistoryEvent.Uncertified,
         HistoryEvent.FreshnessChanges,
         HistoryEvent.Sighted,
         HistoryEvent.Opinion,
@@ -76,6 +77,9 @@ public sealed interface HistoryEvent
       return blocks == Condition.FRESH || blocks == Condition.STALE;
     }
   }
+
+  /** The rows of a fresh list that have no certificate, if any. Its look comes next. */
+  record Uncertified(int node, List<String> prefixes) implements HistoryEvent {}
 
   /**
    * How often a node's process has turned fresh or ceased to be. It is asked right after each look

@@ -12,6 +12,9 @@ import repmesh.lab.check.history.Setup;
  * Holds each fresh node's opinion of the reporters to what they did, and to the others' opinions.
  */
 final class CredibilityJudge {
+  /** A node's opinions count as its first after a start for so long. */
+  private static final long WATCHED_MILLIS = 60_000;
+
   /** An honest sensor of a check is never wrong, so it has no reason to fall at all. */
   private static final double HONEST_AT_LEAST = 0.9;
 
@@ -42,7 +45,7 @@ final class CredibilityJudge {
         faults
             .lastBefore(opinion.node(), opinion.at())
             .filter(fault -> fault.harm().endsTheProcess())
-            .filter(fault -> opinion.at() - fault.to() < FaultHistory.START_MILLIS);
+            .filter(fault -> opinion.at() - fault.to() < WATCHED_MILLIS);
     for (int reporter = 0; reporter < setup.nodes().size(); reporter++) {
       Standing standing = standings.getOrDefault(reporter, new Standing(reporter, 1, false, false));
       if (setup.role(reporter) != Setup.Role.LIAR) {

@@ -19,8 +19,8 @@ final class FaultHistory {
 
   static final long STALE_AFTER_MILLIS = Promises.SURELY_STALE_MILLIS;
 
-  /** No time is promised for a start, only that it needs no operator. */
-  static final long START_MILLIS = 60_000;
+  /** A node is fresh so long after its start. */
+  static final long START_MILLIS = 20_000;
 
   private final int seats;
   private final Map<Integer, FaultSpan> byNumber = new LinkedHashMap<>();
@@ -91,7 +91,7 @@ final class FaultHistory {
     long deadline = from + waitMillis;
     for (FaultSpan fault : byNumber.values()) {
       if (hitsMost(fault) && fault.from() <= deadline && from <= fault.to()) {
-        deadline = fault.to() + START_MILLIS;
+        deadline = fault.to() + START_MILLIS + waitMillis;
       }
     }
     return deadline;

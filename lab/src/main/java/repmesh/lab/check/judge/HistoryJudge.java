@@ -97,6 +97,7 @@ public final class HistoryJudge {
         }
         logs.answered(answer);
       }
+      case HistoryEvent.Uncertified rows -> blocks.uncertified(rows);
       case HistoryEvent.Look look -> {
         freshness.look(look);
         blocks.look(look);

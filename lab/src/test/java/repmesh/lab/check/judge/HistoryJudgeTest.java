@@ -266,7 +266,71 @@ class HistoryJudgeTest {
   @Test
   void aNodeThatGoesStaleLate() {
     tale.says(CUT_OFF, 40, 42, FRESH);
+    tale.blocks(CUT_OFF, ATTACKER, 21, END, true);
     breaks(Promise.GOES_STALE);
+  }
+
+  @Test
+  void aFreshListInACutThatLacksADueBlock() {
+    tale.says(CUT_OFF, 20, 32, FRESH);
+    breaks(Promise.CATCHES_UP);
+  }
+
+  @Test
+  void aFreshListAfterAShortPauseThatLacksADueBlock() {
+    pause(150, 156, List.of(0));
+    tale.blocks(0, ATTACKER, 156, 158, false);
+    breaks(Promise.CATCHES_UP);
+  }
+
+  @Test
+  void aStaleNodeThatDropsABlock() {
+    tale.blocks(CUT_OFF, CLEARED, 50, 52, false);
+    breaks(Promise.BLOCK_STAYS);
+  }
+
+  @Test
+  void aStaleNodeThatShowsALiftedBlockAgain() {
+    tale.harm(FaultKind.CUT, 150, 170, List.of(CUT_OFF));
+    tale.says(CUT_OFF, 155, 172, STALE);
+    everyone().stream()
+        .filter(node -> node != CUT_OFF)
+        .forEach(node -> tale.post(node, 151, 200, VERDICT));
+    tale.sortPosts();
+    breaks();
+
+    tale.blocks(CUT_OFF, CLEARED, 160, 162, true);
+    breaks(Promise.BLOCK_ENDS);
+  }
+
+  @Test
+  void aFalseQuorumThatHasNoCertificate() {
+    tale.enforces(0, INNOCENT, 40, 41);
+    breaks(Promise.NO_FALSE_BLOCK);
+  }
+
+  @Test
+  void aQuorumThatOutlivesItsLiftWithNoCertificate() {
+    tale.enforces(0, CLEARED, 140, 141);
+    breaks(Promise.BLOCK_ENDS);
+  }
+
+  @Test
+  void aQuorumThatGetsNoCertificateInTenSeconds() {
+    tale.enforces(0, EDGE, 33, 43);
+    breaks();
+
+    tale.enforces(0, EDGE, 43, 45);
+    breaks(Promise.AGREEMENT);
+  }
+
+  @Test
+  void aNodeStillStaleOverTwentySecondsAfterItsStart() {
+    tale.says(WIPED, 105, 122, STALE);
+    breaks();
+
+    tale.says(WIPED, 122, 123, STALE);
+    breaks(Promise.RETURNS);
   }
 
   @Test
@@ -367,6 +431,7 @@ class HistoryJudgeTest {
   void freshBlocksFromANodeThatStartedCutOff() {
     tale.harm(FaultKind.KILL, 12, 14, List.of(CUT_OFF));
     tale.says(CUT_OFF, 12, 30, SYNCING);
+    tale.says(CUT_OFF, 30, 31, FRESH);
     assertThat(judge().broken()).contains(Promise.SILENT_WHILE_SYNCING);
   }
 

@@ -54,6 +54,7 @@ final class SampleHistory {
   private final Map<Integer, Integer> requests = new HashMap<>();
   private final Map<Integer, Long> lastSeqs = new HashMap<>();
   private final List<List<Integer>> freshBetweenLooks = new ArrayList<>();
+  private final Map<List<Integer>, String> uncertified = new HashMap<>();
   private int faults;
 
   SampleHistory(Setup.Mode mode, long patienceMillis) {
@@ -65,7 +66,7 @@ final class SampleHistory {
     setup = new Setup(mode, nodes, 10, 0.2, 600_000, 3_600_000, patienceMillis, 0, true);
     everyone().forEach(node -> says(node, 0, END, FRESH));
     harm(FaultKind.CUT, 10, 70, List.of(CUT_OFF));
-    says(CUT_OFF, 40, 72, STALE);
+    says(CUT_OFF, 20, 72, STALE);
     harm(FaultKind.WIPE, 100, 102, List.of(WIPED));
     says(WIPED, 100, 102, SILENT);
     says(WIPED, 102, 105, SYNCING);
@@ -100,6 +101,11 @@ final class SampleHistory {
 
   void blocks(int node, String prefix, int from, int to, boolean does) {
     Arrays.fill(blocked.computeIfAbsent(prefix, _ -> new boolean[LIAR][END])[node], from, to, does);
+  }
+
+  /** Its fresh lists have that row without a certificate. */
+  void enforces(int node, String prefix, int from, int to) {
+    IntStream.range(from, to).forEach(second -> uncertified.put(List.of(node, second), prefix));
   }
 
   void thinks(int node, int second, Standing... doubted) {
@@ -155,6 +161,10 @@ final class SampleHistory {
     var held = new ArrayList<List<String>>(Collections.nCopies(LIAR, List.of()));
     for (int second = 0; second < END; second++) {
       for (int node : everyone()) {
+        String quorum = uncertified.get(List.of(node, second));
+        if (quorum != null) {
+          all.add(new HistoryEvent.Uncertified(node, List.of(quorum)));
+        }
         all.add(look(node, second, held));
         if (List.of(STALE, SYNCING).contains(conditions[node][second])) {
           long at = second * 1_000L + 110;
