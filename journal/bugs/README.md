@@ -438,6 +438,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [half-proven-lift-stalls-mesh](half-proven-lift-stalls-mesh.md)
 - [handover-strands-acknowledged](handover-strands-acknowledged.md)
 - [heal-ends-read-early](heal-ends-read-early.md)
+- [heal-enforces-lifted-quorum](heal-enforces-lifted-quorum.md)
 - [heal-pauses-older-block](heal-pauses-older-block.md)
 - [heal-stops-writes](heal-stops-writes.md)
 - [healed-node-enforces-paused-early](healed-node-enforces-paused-early.md)
@@ -462,6 +463,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [ipfix-restart-keeps-rate](ipfix-restart-keeps-rate.md)
 - [ipfix-uptime-counts-twice](ipfix-uptime-counts-twice.md)
 - [journal-rot-unseen: nobody looked for rot in the journal](journal-rot-unseen.md)
+- [The benchmark's judge guessed when a node was fresh, and excused it for two minutes](judge-assumes-fresh.md)
 - [keeper-not-replaced: a keeper that lost both folders left a log short of a copy](keeper-not-replaced.md)
 - [kept-start-hides-flood](kept-start-hides-flood.md)
 - [keys-of-archived-pages: a witness waits for request keys that nobody will give](keys-of-archived-pages.md)
