@@ -199,6 +199,7 @@ Folders:
 
 **Testing**
 
+- [`stale` is no excuse](stale-is-no-excuse.md)
 - [Collecting and judging a run on many hosts](collecting-a-large-run.md)
 - [Fuzzing](fuzzing.md)
 - [Making the judges as strict as the promises](stricter-judges.md)
