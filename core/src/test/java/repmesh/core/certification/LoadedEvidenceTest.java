@@ -71,6 +71,18 @@ class LoadedEvidenceTest {
     assertThat(support()).isEqualTo(0.2);
   }
 
+  /** Only that pass finds their watches, and a simulated step takes no time. */
+  @Test
+  void aNodeIsPartialUntilItHasGoneThroughThem() {
+    assertThat(node.core().isPartial()).isFalse();
+
+    SmallEvidence.owePassOverLoadedRuns(node.core());
+
+    assertThat(node.core().isPartial()).isTrue();
+    story.mesh.run(100);
+    assertThat(node.core().isPartial()).isFalse();
+  }
+
   private long replayed() {
     return FieldSupport.EXTRACTION
         .fieldValue("diagnostics", Diagnostics.class, node.core())

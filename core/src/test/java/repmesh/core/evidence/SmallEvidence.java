@@ -2,6 +2,7 @@ package repmesh.core.evidence;
 
 import org.assertj.core.util.introspection.FieldSupport;
 import repmesh.core.MeshCore;
+import repmesh.core.host.Timing;
 import repmesh.core.log.EvidenceBudget;
 import repmesh.core.roster.Reporter;
 
@@ -12,6 +13,13 @@ public final class SmallEvidence {
   /** As if a flood had taken the room for records. */
   static void crowd(EvidenceStore store) {
     FieldSupport.EXTRACTION.fieldValue("sealer", Sealer.class, store).limitTo(0);
+  }
+
+  /** As if the loaded runs were so large that the pass over them had not ended yet. */
+  public static void owePassOverLoadedRuns(MeshCore core) {
+    Passes passes = FieldSupport.EXTRACTION.fieldValue("passes", Passes.class, storeOf(core));
+    passes.advanceTo(Timing.NEVER);
+    passes.reweigh(Weights.ANY_TALLY, 0, true);
   }
 
   public static void limit(MeshCore core, long bytes) {
