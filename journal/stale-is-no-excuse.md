@@ -29,7 +29,7 @@ slow-is-not-fresh was only the benchmark's. The others go by each answer's own m
 
 ## What they found
 
-[heal-enforces-lifted-quorum](bugs/heal-enforces-lifted-quorum.md), in 4 of 90 seeds.
+[heal-enforces-lifted-quorum](bugs/heal-enforces-lifted-quorum.md), in 4 of 90 seeds. And [suspension-revives](bugs/suspension-revives.md), which is open, in the one seed of the suite that had been picked for it.
 
 One judge asked too much. `CustodyCheck` demanded a retired key's unacknowledged page if over *f* seats kept it, and counted new keys that had only inherited it. Those have pledged nothing, and no longer count.
 

@@ -782,6 +782,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [stopped-sensors-undo-lift-since](stopped-sensors-undo-lift-since.md)
 - [strangers-cut-bouncers](strangers-cut-bouncers.md)
 - [suspension-guess](suspension-guess.md)
+- [suspension-revives (open)](suspension-revives.md)
 - [swept-too-soon](swept-too-soon.md)
 - [syn-window-is-a-minute](syn-window-is-a-minute.md)
 - [syslog-loses-lines-behind-proxy](syslog-loses-lines-behind-proxy.md)

@@ -3,6 +3,9 @@ package repmesh.lab.sim;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.roster.Roster;
 import repmesh.lab.adversary.Trick;
@@ -116,13 +119,13 @@ final class CaptureScript {
    * that this node knows. What they certify to it must be gone once it is fresh.
    */
   void certifyByAnOldRoster() {
-    outgrow(60_000);
+    outgrow(captured -> liars.captureFor(List.of(), captured, 0));
   }
 
   /** The same, while they play all their tricks. */
   void certifyAnythingByAnOldRoster() {
     run.referee().atTheMercyOfLiars(liars.victim());
-    outgrow(0);
+    outgrow(captured -> liars.corrupt(captured, 0));
   }
 
   /**
@@ -159,20 +162,27 @@ final class CaptureScript {
     }
   }
 
-  private void outgrow(int strikeAfterMillis) {
+  private void outgrow(Consumer<List<SimulatedMachine>> capture) {
     // By that roster the liars are over a fifth, so their receipts would pass for honest copies.
     run.stories().stop();
     SimulatedMachine victim = liars.victim();
     int seats = world.seats().size();
     int certificate = (seats - Promises.mostLiars(seats)) / 2 + 1;
+    List<SimulatedMachine> captured = founders.subList(0, certificate);
+    List<Runnable> snapshots =
+        captured.stream()
+            .flatMap(it -> Stream.of(it.disk().backUp(), it.keyFolder().backUp()))
+            .toList();
     Runnable heal = world.network().cut(List.of(victim), Way.BOTH);
     var operator = new Operator(world, run.random().split());
     List<Integer> sites = Collections.nCopies(5 * certificate + 1 - seats, victim.site());
     operator.addSeats(sites, world.nowMillis() + 2_000).forEach(SimulatedMachine::start);
     pass(20_000);
-    List<SimulatedMachine> captured = founders.subList(0, certificate);
-    captured.forEach(SimulatedMachine::kill);
-    liars.corrupt(captured, strikeAfterMillis);
+    // The victim counts no vote of a later term, so the liars go back to the one that it is in.
+    captured.forEach(SimulatedMachine::losePower);
+    snapshots.forEach(Runnable::run);
+    captured.forEach(SimulatedMachine::forgetLaterRosters);
+    capture.accept(captured);
     captured.forEach(SimulatedMachine::start);
     Prefix prefix = run.stories().newPrefix();
     captured.forEach(liar -> liar.order("hide-papers"));
@@ -180,12 +190,22 @@ final class CaptureScript {
     run.referee().misled(victim, prefix);
     List<SimulatedMachine> others =
         world.honestMembers().stream().filter(it -> !it.equals(victim)).toList();
-    Runnable join = world.network().separate(List.of(victim), others);
+    Runnable join =
+        world
+            .network()
+            .separate(Stream.concat(captured.stream(), Stream.of(victim)).toList(), others);
     heal.run();
-    pass(10_000);
+    pass(1_000);
+    // They are most of its roster, so in more time they would make it fresh. That is a limit.
+    Runnable returns = world.network().separate(List.of(victim), captured);
+    run.figures().put("misled", victim.core().decide(prefix).state() == State.BLOCK ? 1L : 0L);
+    pass(9_000);
     join.run();
+    operator.handNewestTo(victim);
     operator.beginRounds();
-    pass(15_000);
+    pass(5_000);
+    returns.run();
+    pass(10_000);
     captured.forEach(liar -> liar.order("desist"));
   }
 

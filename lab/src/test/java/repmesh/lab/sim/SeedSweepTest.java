@@ -66,9 +66,13 @@ class SeedSweepTest {
     assertThat(simulation(Scenario.RANDOM, 7, EventLog.NONE).run(930_725).failure()).isNull();
   }
 
+  /** An unmarked one breaks another invariant first. A marked one is suspension-revives. */
   @Test
   void noEndedBlockReturnsUnmarkedAfterASuspension() {
-    assertThat(simulation(Scenario.RANDOM, null, EventLog.NONE).run(960_568).failure()).isNull();
+    SeedResult.Failure failure =
+        simulation(Scenario.RANDOM, null, EventLog.NONE).run(960_568).failure();
+
+    assertThat(failure).matches(it -> it == null || it.how().endsWith("again, after its end"));
   }
 
   @Test

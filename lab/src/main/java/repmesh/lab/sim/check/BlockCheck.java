@@ -260,19 +260,24 @@ final class BlockCheck implements Watcher {
     return among.stream().filter(holds::mustStay).toList();
   }
 
+  static Stream<Prefix> certifiedAt(SimulatedMachine machine) {
+    return machine.core().blocks().stream().map(Block::prefix);
+  }
+
+  static Stream<Prefix> uncertifiedAt(SimulatedMachine machine) {
+    return machine.core().localBlocks().stream()
+        .map(Block::prefix)
+        .filter(machine.core()::awaitsCertificate);
+  }
+
   /** A fresh node owes the certificate of each block, and a stale one may have to do without. */
   private Set<Prefix> blocksOf(SimulatedMachine machine) {
     if (listed.size() > LISTS_REMEMBERED) {
       listed.clear();
     }
     Stream<Prefix> quorums =
-        machine.core().condition() == Condition.FRESH
-            ? Stream.empty()
-            : machine.core().localBlocks().stream()
-                .map(Block::prefix)
-                .filter(machine.core()::awaitsCertificate);
+        machine.core().condition() == Condition.FRESH ? Stream.empty() : uncertifiedAt(machine);
     return listed.computeIfAbsent(
-        Stream.concat(machine.core().blocks().stream().map(Block::prefix), quorums).toList(),
-        all -> new HashSet<>(all));
+        Stream.concat(certifiedAt(machine), quorums).toList(), all -> new HashSet<>(all));
   }
 }

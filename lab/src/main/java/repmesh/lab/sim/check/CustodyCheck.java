@@ -46,6 +46,9 @@ final class CustodyCheck implements Watcher, Clients.Listener {
     /** With the time at which each last stored it. */
     final Map<SimulatedMachine, Long> holders = new HashMap<>();
 
+    /** Those that have stored a thief's page in its place, and not this one since. */
+    final Set<SimulatedMachine> dupes = new HashSet<>();
+
     byte @Nullable [] bytes;
     List<Entry> entries = List.of();
 
@@ -128,12 +131,14 @@ final class CustodyCheck implements Watcher, Clients.Listener {
       Sealed page = page(author, number);
       if (Arrays.equals(page.bytes, bytes)) {
         page.holders.put(holder, world.nowMillis());
-      } else if (holder.isHonest()
-          && !OpenedPage.of(bytes).place().equals(page.header)
-          && (page.holders.containsKey(holder) || !keptFrom.contains(List.of(author, holder)))) {
-        throw ACKNOWLEDGED_IS_NEVER_LOST_OR_ALTERED.broken(
-            "%s stored another page %d than %s had sealed before its capture"
-                .formatted(holder, number, author));
+        page.dupes.remove(holder);
+      } else if (holder.isHonest() && !OpenedPage.of(bytes).place().equals(page.header)) {
+        if (page.holders.containsKey(holder) || !keptFrom.contains(List.of(author, holder))) {
+          throw ACKNOWLEDGED_IS_NEVER_LOST_OR_ALTERED.broken(
+              "%s stored another page %d than %s had sealed before its capture"
+                  .formatted(holder, number, author));
+        }
+        page.dupes.add(holder);
       }
     }
   }
@@ -158,6 +163,26 @@ final class CustodyCheck implements Watcher, Clients.Listener {
 
   void keptFrom(SimulatedMachine author, List<SimulatedMachine> nodes) {
     nodes.forEach(node -> keptFrom.add(List.of(author, node)));
+  }
+
+  /** The mesh has settled after that cut, so every node can know the true pages. */
+  void reunited() {
+    keptFrom.clear();
+  }
+
+  /** A thief's page under its number is no copy of it. */
+  boolean keeps(SimulatedMachine holder, AcknowledgedPage page) {
+    return keeps(holder, page(page.author, page.number));
+  }
+
+  private static boolean keeps(SimulatedMachine holder, Sealed page) {
+    return holder.disk().keeps(page.header.reporter(), page.header.number())
+        && !page.dupes.contains(holder);
+  }
+
+  /** The page that has those entries. */
+  long pageOf(SimulatedMachine author, Outcome.Acknowledged answer) {
+    return 1 + log(author).stream().filter(it -> it.header.nextSeq() <= answer.firstSeq()).count();
   }
 
   void checkNobodyIsBranded(SimulatedMachine judge) {
@@ -242,10 +267,8 @@ final class CustodyCheck implements Watcher, Clients.Listener {
           continue;
         }
         long number = page.header.number();
-        List<SimulatedMachine> found =
-            keepers.stream().filter(it -> it.disk().keeps(author.number(), number)).toList();
-        long anywhere =
-            world.members().stream().filter(it -> it.disk().keeps(author.number(), number)).count();
+        List<SimulatedMachine> found = keepers.stream().filter(it -> keeps(it, page)).toList();
+        long anywhere = world.members().stream().filter(it -> keeps(it, page)).count();
         if (found.size() < wanted || anywhere < COPIES) {
           return Optional.of("page %d of %s is kept only by %s".formatted(number, author, found));
         }
@@ -273,10 +296,11 @@ final class CustodyCheck implements Watcher, Clients.Listener {
                 || honestSeatsKeeping(page) > Promises.mostLiars(world.seats().size())));
   }
 
+  /** A new key that has only inherited the page has pledged nothing for it. */
   private long honestSeatsKeeping(Sealed page) {
     return world.seats().stream()
-        .filter(seat ->
-            seat.isHonest() && seat.disk().keeps(page.header.reporter(), page.header.number()))
+        .filter(page.holders::containsKey)
+        .filter(seat -> seat.isHonest() && keeps(seat, page))
         .count();
   }
 

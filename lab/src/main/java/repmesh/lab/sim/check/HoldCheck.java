@@ -144,7 +144,9 @@ final class HoldCheck implements Watcher {
   void caughtUp(SimulatedMachine machine, Set<Prefix> blocks) {
     for (Prefix prefix : blocks) {
       if (!reference.mayBlock(machine, prefix, 0)) {
-        throw ONLY_A_QUORUM_BLOCKS.broken(machine + " turns fresh with a block of " + prefix);
+        throw ONLY_A_QUORUM_BLOCKS.broken(
+            "%s turns fresh with a block of %s, among %d seats"
+                .formatted(machine, prefix, rosters.at(machine).count()));
       }
     }
     showing.forEach((prefix, machines) -> {
@@ -190,6 +192,16 @@ final class HoldCheck implements Watcher {
     }
   }
 
+  /** When its disk last lost anything, or failed to take it. */
+  long lastLossMillis(SimulatedMachine machine) {
+    return Math.max(machine.disk().lostMillis(), diskFailedMillis.getOrDefault(machine, -1L));
+  }
+
+  /** Whether it has shown the block, and neither dropped it nor lost anything of its disk since. */
+  boolean hasOnItsDisk(SimulatedMachine machine, Prefix prefix) {
+    return of(showing, prefix).getOrDefault(machine, Long.MIN_VALUE) > lastLossMillis(machine);
+  }
+
   /** The node has shown the block for the last 10 s. */
   void holds(SimulatedMachine machine, Prefix prefix) {
     Set<SimulatedMachine> all = holders.computeIfAbsent(prefix, _ -> new HashSet<>());
@@ -227,7 +239,7 @@ final class HoldCheck implements Watcher {
   }
 
   /** A weight may have risen since the last look. */
-  private boolean evenAsWeighedBy(SimulatedMachine machine, BooleanSupplier isWrong) {
+  boolean evenAsWeighedBy(SimulatedMachine machine, BooleanSupplier isWrong) {
     if (!isWrong.getAsBoolean()) {
       return false;
     }
@@ -276,7 +288,7 @@ final class HoldCheck implements Watcher {
         && (of(showing, prefix).containsKey(machine) || of(dropped, prefix).containsKey(machine));
   }
 
-  private boolean isStarting(SimulatedMachine machine) {
+  boolean isStarting(SimulatedMachine machine) {
     return freshMillis.getOrDefault(machine, -1L) < machine.startedMillis();
   }
 
@@ -285,7 +297,7 @@ final class HoldCheck implements Watcher {
   }
 
   /** What was due then, it has known since, so a cut gives it no reason to drop that. */
-  private long lastUpToDateMillis(SimulatedMachine machine) {
+  long lastUpToDateMillis(SimulatedMachine machine) {
     long millis = upToDateMillis.getOrDefault(machine, 0L);
     return isUpToDate(machine) ? world.nowMillis() : millis > machine.startedMillis() ? millis : 0;
   }

@@ -183,10 +183,10 @@ final class Reach implements Watcher {
                     .adversary()
                     .passesOnPage(pair.getLast().number(), pair.getFirst().number(), false));
     for (SimulatedMachine machine : world.honestMembers()) {
-      // A starved node may be late without limit, so it is held only to what it says when fresh.
+      // The promises hold a node that is short of CPU, or long delayed, only to what it says fresh.
       List<SimulatedMachine> linked =
           present.stream()
-              .filter(seat -> !machine.isStarved() && !seat.isStarved() && canLink(machine, seat))
+              .filter(seat -> !machine.mayBeLate() && !seat.mayBeLate() && canLink(machine, seat))
               .toList();
       if (machine.keepsUp()) {
         everFresh.add(machine);

@@ -43,6 +43,7 @@ public final class Referee {
   private final RepairClaimCheck repairClaims;
   private final HoldCheck holds;
   private final BlockCheck blocks;
+  private final EnforcementCheck enforcement;
   private final FreshnessCheck freshness;
   private final InterventionCheck interventions;
   private int readsUnderWay;
@@ -65,9 +66,10 @@ public final class Referee {
     var lifts = new DueLifts(world, reference, reach);
     holds = new HoldCheck(world, reference, lifts, rosters, reach);
     blocks = new BlockCheck(world, reference, lifts, reach, holds);
+    enforcement = new EnforcementCheck(world, reference, lifts, reach, holds);
     freshness = new FreshnessCheck(world, reach);
     var localBlocks = new LocalBlockCheck(world, holds);
-    List.of(lies, custody, reach, rosterCheck, holds, blocks, localBlocks, freshness)
+    List.of(lies, custody, reach, rosterCheck, holds, blocks, enforcement, localBlocks, freshness)
         .forEach(world::watch);
     world.watch(blocks.certified());
     List.of(
@@ -151,6 +153,7 @@ public final class Referee {
   /** Demands the copies back, and that every honest node says so. */
   public void demandRepair() {
     demandCopies();
+    custody.reunited();
     if (!world.timeline().runUntil(() -> sayingUnrepaired().isEmpty(), REPAIR_MILLIS)) {
       throw LOST_COPIES_ARE_REPAIRED.broken(
           "%s still say they are not, the first with %s"
@@ -275,6 +278,7 @@ public final class Referee {
       }
     }
     blocks.check();
+    world.honestMembers().stream().filter(SimulatedMachine::isRunning).forEach(enforcement::check);
     interventions.check();
   }
 

@@ -62,7 +62,7 @@ final class RepairClaimCheck {
   }
 
   private void checkMissing(SimulatedMachine holder, Claim claim) {
-    claim.missing.removeIf(page -> keeps(holder, page));
+    claim.missing.removeIf(page -> custody.keeps(holder, page));
     if (claim.missing.isEmpty()) {
       return;
     }
@@ -95,16 +95,14 @@ final class RepairClaimCheck {
    */
   private boolean isHidden(AcknowledgedPage page, SimulatedMachine from) {
     List<SimulatedMachine> keepers =
-        world.listedSeats().stream().filter(it -> it.isHonest() && keeps(it, page)).toList();
+        world.listedSeats().stream()
+            .filter(it -> it.isHonest() && custody.keeps(it, page))
+            .toList();
     long sinceMillis =
         Math.max(from.startedMillis(), world.nowMillis() - BlockCheck.PROMISED_MILLIS);
     return !keepers.isEmpty()
         && keepers.stream()
             .filter(it -> custody.storedMillis(page, it) < sinceMillis)
             .noneMatch(it -> reach.hasBeenInReach(from, it));
-  }
-
-  private static boolean keeps(SimulatedMachine holder, AcknowledgedPage page) {
-    return holder.disk().keeps(page.author().number(), page.number());
   }
 }

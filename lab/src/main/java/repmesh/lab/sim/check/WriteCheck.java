@@ -3,6 +3,7 @@ package repmesh.lab.sim.check;
 import static repmesh.lab.sim.check.Invariant.A_STEADY_MAJORITY_ACKNOWLEDGES;
 import static repmesh.lab.sim.check.Invariant.TOO_FEW_SEATS_ACKNOWLEDGE_NOTHING;
 
+import java.util.List;
 import repmesh.core.replication.Outcome;
 import repmesh.lab.reference.Promises;
 import repmesh.lab.sim.check.RosterHistory.SeatsInForce;
@@ -39,8 +40,7 @@ final class WriteCheck implements Clients.Listener {
     long triedMillis = world.nowMillis();
     boolean isWritable = machine.core().status().writable();
     return outcome -> {
-      if (outcome instanceof Outcome.Acknowledged
-          && !mayHaveEnoughReceipts(machine, request.postedMillis())) {
+      if (outcome instanceof Outcome.Acknowledged answer && !mayBeProvable(request, answer)) {
         throw TOO_FEW_SEATS_ACKNOWLEDGE_NOTHING.broken(request + " was answered " + outcome);
       }
       if (isWritable
@@ -55,16 +55,40 @@ final class WriteCheck implements Clients.Listener {
     };
   }
 
-  /** Whether as many seats of its roster as an acknowledgement takes can have answered since. */
-  private boolean mayHaveEnoughReceipts(SimulatedMachine author, long sinceMillis) {
+  /**
+   * Whether honest seats alone can prove the page: W + f seats of its roster can have answered
+   * since, or else W that may have it as final.
+   */
+  private boolean mayBeProvable(ClientRequest request, Outcome.Acknowledged answer) {
+    SimulatedMachine author = request.machine();
+    long sinceMillis = request.postedMillis();
     SeatsInForce own = rosters.at(author);
-    return own.seats().stream()
+    List<SimulatedMachine> answered =
+        own.seats().stream()
             .mapToObj(world::machine)
             .filter(seat ->
                 reach.hasReached(author, seat, sinceMillis)
                     || roundTrips.hasAnswered(seat, author, sinceMillis))
-            .count()
-        >= Promises.wideMajority(own.count());
+            .toList();
+    int wide = Promises.wideMajority(own.count());
+    if (answered.size() >= wide + own.liarsAtMost() || answered.size() < wide) {
+      return answered.size() >= wide;
+    }
+    long page = custody.pageOf(author, answer);
+    // Under an earlier roster, fewer marks may have been enough.
+    return rosters.since(sinceMillis).size() > 1
+        || answered.stream()
+                .filter(seat -> seat.equals(author) || mayHaveAsFinal(seat, request, page))
+                .count()
+            >= wide;
+  }
+
+  /** A liar says what it likes, and one that has stopped since cannot be asked. */
+  private static boolean mayHaveAsFinal(SimulatedMachine seat, ClientRequest request, long page) {
+    return !seat.isHonest()
+        || !seat.isUp()
+        || seat.startedMillis() > request.postedMillis()
+        || seat.meshCore().finalHead(request.machine().number()).number() >= page;
   }
 
   /** Signing is publishing, so the outcome is unknown if the node turned stale after that. */

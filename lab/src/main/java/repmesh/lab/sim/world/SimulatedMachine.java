@@ -60,6 +60,7 @@ public final class SimulatedMachine {
   private int life;
   private int lateMillis;
   private long bytesPerSecond;
+  private long delayedMillis = Long.MIN_VALUE / 2;
   private long receivedBytes;
   private boolean paused;
   private boolean fresh;
@@ -210,6 +211,11 @@ public final class SimulatedMachine {
     }
   }
 
+  /** For a machine that is down, and is to start from the roster that it was set up with. */
+  public void forgetLaterRosters() {
+    rosterCopy = config.roster;
+  }
+
   public void kill() {
     stop(false);
   }
@@ -279,6 +285,15 @@ public final class SimulatedMachine {
   /** Whether it has been made short of CPU or of bandwidth. */
   public boolean isStarved() {
     return cpu.isSlow() || bytesPerSecond > 0;
+  }
+
+  /** Whether it is short of CPU, or its thin link has within a second held a frame for long. */
+  public boolean mayBeLate() {
+    return cpu.isSlow() || (bytesPerSecond > 0 && world.nowMillis() - delayedMillis <= 1_000);
+  }
+
+  void noteLongDelay() {
+    delayedMillis = world.nowMillis();
   }
 
   SimulatedCpu cpu() {

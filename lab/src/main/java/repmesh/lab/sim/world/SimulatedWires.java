@@ -19,6 +19,9 @@ final class SimulatedWires {
   /** What a real node has handed to its socket, and can no longer reorder or drop. */
   private static final int SOCKET_BYTES = 32 << 10;
 
+  /** The promises excuse a node whose frames take longer than this. */
+  private static final int MILD_DELAY_MILLIS = 600;
+
   /** One way of one link. */
   final class Flow {
     private final SimulatedMachine from;
@@ -29,6 +32,11 @@ final class SimulatedWires {
     private long unsentBytes;
     private long firstSentBytes;
     private long reviewMillis;
+
+    /** What is left of the bytes that were waiting at {@code timedMillis}. */
+    private long timedBytes;
+
+    private long timedMillis;
 
     /** {@code sent} takes each frame as its last byte leaves. */
     Flow(SimulatedMachine from, SimulatedMachine to, Consumer<byte[]> sent) {
@@ -56,6 +64,7 @@ final class SimulatedWires {
       socket.clear();
       unsentBytes = 0;
       firstSentBytes = 0;
+      timedBytes = 0;
     }
 
     private void fillSocket() {
@@ -69,6 +78,13 @@ final class SimulatedWires {
       if (world.nowMillis() >= reviewMillis) {
         reviewMillis = world.nowMillis() + SendQueue.REVIEW_MILLIS;
         queue.dropOutdated();
+      }
+      if (timedBytes <= 0 || !world.network().carries(from, to)) {
+        timedBytes = unsentBytes + queue.bytes();
+        timedMillis = world.nowMillis();
+      } else if (world.nowMillis() - timedMillis > MILD_DELAY_MILLIS) {
+        from.noteLongDelay();
+        to.noteLongDelay();
       }
     }
 
@@ -87,6 +103,7 @@ final class SimulatedWires {
         sent.accept(socket.remove());
       }
       fillSocket();
+      timedBytes = socket.isEmpty() ? 0 : timedBytes - bytes;
       return true;
     }
   }

@@ -31,6 +31,7 @@ class WriteCheckTest {
 
   @BeforeEach
   void start() {
+    world.watch(custody);
     mesh.start(mesh.members());
     mesh.seats(ENOUGH, SEATS).forEach(SimulatedMachine::losePower);
     pass(6_000);
@@ -42,6 +43,11 @@ class WriteCheckTest {
     pass(1_000);
 
     assertThatCode(acknowledge::run).doesNotThrowAnyException();
+  }
+
+  @Test
+  void butNotBeforeTheyHaveThePageAsFinal() {
+    breaksTheRule(post());
   }
 
   @Test
@@ -90,6 +96,7 @@ class WriteCheckTest {
   private Runnable post() {
     var clients = new Clients(world, new SplittableRandom(1));
     clients.stopRetrying();
+    clients.listen(custody);
     Clients.Answer answer = check.reached(clients.post(mesh.seat(0), List.of()));
     return () -> answer.answered(new Outcome.Acknowledged(1, 1));
   }
