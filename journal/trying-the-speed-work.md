@@ -23,6 +23,6 @@ Each was seen once.
 
 - **late-node-drops-local.** A `stale` node, about 30 s behind, dropped its `local` for 3.6 s on an old lift, while the mesh's later block stood. By reading, `PooledBlocks.fallsShortOf` leaves `local` out of the guard, as it did before. A liar who withholds the later block might prolong that.
 - With about 20 nodes on four cores, one was still `stale` 60 s after a power cut of all. Alone, three rounds took 14 to 17 s.
-- **retired-accuser-completes-a-block** came from the test suite, at `f19a2808`: `simulate --nodes 6 --seeds 32`. Two seats accused a prefix, 20.8% in all. Half the seats then lost power, and a roster that retires one accuser was published. Ten seconds later a `stale` node said `block`. Whether the judge or the node is wrong is not traced. Later commits take that seed on another course, so its passing shows nothing.
+- **retired-accuser-completes-a-block** came from the test suite, at `f19a2808`: `simulate --nodes 6 --seeds 32`. Two seats accused a prefix, 20.8% in all. Half the seats then lost power, and a roster that retires one accuser was published. Ten seconds later a `stale` node said `block`. [The judge was wrong](bugs/retired-accuser-completes-a-block.md).
 - `overload` seeds 7900339 and 7900471 still failed at `f19a2808`. In the first a guest's post is refused, and in the second a roster waits with exactly W seats up, one of them wiped.
 - The collector [no longer unloads code](chores.md). Whether the 128 MiB for compiled code fill up over days was not measured.

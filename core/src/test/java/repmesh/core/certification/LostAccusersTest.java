@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.entry.Kind;
+import repmesh.core.roster.Roster;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
@@ -78,20 +79,55 @@ class LostAccusersTest {
     story.await(node -> !Story.lists(node));
   }
 
-  /** Its side has got the same messages as if the roster were published after the block. */
-  @Test
-  void aBlockThatWasCertifiedBeforeARetirementReachedItsSeatsStaysEverywhere() {
+  /** Its side has got the same messages, whether the roster was published before or after it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBlockThatWasCertifiedBeforeARetirementReachedItsSeatsStaysEverywhere(boolean wasPublished) {
     var story = new Story(7, 12);
+    Roster next = story.mesh.founders().roster().retire("sensor-5").retire("sensor-6");
     story.mesh.cut(seat -> seat < 2);
-    story.publish(story.mesh.founders().roster().retire("sensor-5").retire("sensor-6"));
+    if (wasPublished) {
+      story.publish(next);
+    }
     story.say(Kind.ATTACK, TARGET, 5, 7);
     story.mesh.run(25_000);
+    if (!wasPublished) {
+      story.publish(next);
+    }
 
     story.mesh.nodes().subList(5, 7).forEach(TestNode::kill);
     story.mesh.heal();
     story.mesh.run(30_000);
 
     assertThat(story.honest()).allMatch(node -> Story.isFresh(node) && Story.blocks(node));
+  }
+
+  /** The seats that lost power have the same disks, whether node 4 had shown the block or not. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoesOneThatMayHaveBeenCertifiedAsItsVouchersLostPower(boolean wasShown) {
+    var story = new Story(7, 1);
+    story.mesh.cut(seat -> seat > 4);
+    story.mesh.filter((_, _, frame) -> !isOfClaims(frame));
+    story.say(Kind.ATTACK, TARGET, 0, 2);
+    story.mesh.filter((_, to, frame) -> isOfClaims(frame) ? to < 5 : wasShown && to == 4);
+    story.mesh.run(2_000);
+    assertThat(story.honest().stream().filter(Story::blocks).count() > 0).isEqualTo(wasShown);
+    story.mesh.nodes().subList(0, 5).forEach(TestNode::cutPower);
+
+    story.mesh.filter((_, _, _) -> true);
+    story.mesh.heal();
+    story.publish(story.mesh.founders().roster().retire("sensor-0"));
+    story.mesh.run(15_000);
+    story.mesh.nodes().subList(0, 4).forEach(TestNode::start);
+    story.mesh.run(30_000);
+
+    assertThat(story.mesh.nodes().subList(1, 4))
+        .allMatch(node -> Story.isFresh(node) && Story.blocks(node));
+  }
+
+  private static boolean isOfClaims(byte[] frame) {
+    return MessageType.of(frame) == MessageType.CLAIM;
   }
 
   @ParameterizedTest

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -97,7 +98,7 @@ final class HoldCheck implements Watcher {
     rosters.decidesNow(machine);
     if (!mayBeFromItsDisk(machine, prefix)
         && evenAsWeighedBy(
-            machine, () -> !reference.mayBlock(machine, prefix, rostersSince(prefix)))) {
+            machine, () -> !reference.mayBlock(machine, prefix, rostersSince(machine, prefix)))) {
       throw ONLY_A_QUORUM_BLOCKS.broken(
           "%s blocks %s with %d seats".formatted(machine, prefix, rosters.at(machine).count()));
     }
@@ -251,11 +252,28 @@ final class HoldCheck implements Watcher {
    * A block that honest nodes hold may spread, whatever the roster is by then. Any other needs a
    * quorum now, or under a roster that peers have only just left.
    */
-  private long rostersSince(Prefix prefix) {
+  private long rostersSince(SimulatedMachine machine, Prefix prefix) {
     boolean isHeld =
         !of(showing, prefix).isEmpty()
             || of(dropped, prefix).values().stream().anyMatch(millis -> millis >= dueMillis());
-    return isHeld ? 0 : dueMillis();
+    return isHeld ? 0 : Math.min(dueMillis(), recalledSinceMillis(rosters.at(machine)));
+  }
+
+  /**
+   * A seat that stops stands by its votes until it has caught up, since they may have made a
+   * certificate. They make one now only if W - 2f honest seats do so.
+   */
+  private long recalledSinceMillis(RosterHistory.SeatsInForce seats) {
+    int wide = (seats.count() + seats.liarsAtMost()) / 2 + 1;
+    return world.everSeated().stream()
+        .filter(it -> it.isHonest() && it.isRunning() && seats.has(it.number()) && isStarting(it))
+        .map(freshMillis::get)
+        .filter(Objects::nonNull)
+        .map(millis -> millis - BlockCheck.PROMISED_MILLIS)
+        .sorted()
+        .skip(wide - 2L * seats.liarsAtMost() - 1)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   /**
