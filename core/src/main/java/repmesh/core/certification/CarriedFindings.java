@@ -8,8 +8,12 @@ import java.util.TreeMap;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.credibility.CertifiedDebts;
+import repmesh.core.credibility.DebtWeights;
+import repmesh.core.evidence.Weights;
 import repmesh.core.host.Disk;
 import repmesh.core.log.entry.Prefix;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.Rules;
 
 /**
  * What a conversion has saved beside the key of a version that had no certificates. The verdicts
@@ -21,6 +25,7 @@ import repmesh.core.log.entry.Prefix;
 public record CarriedFindings(
     long countedMillis, List<Times> quorums, SortedMap<Integer, Integer> debts) {
   private static final String NAME = "carried-findings";
+  private static final String STAND_IN = "carried-findings-stand-in";
   public static final CarriedFindings NONE = new CarriedFindings(NEVER, List.of(), new TreeMap<>());
 
   /** Those of a prefix's newest quorums, or NEVER. */
@@ -45,6 +50,22 @@ public record CarriedFindings(
     if (history.load(SavedHistory.IS_COMPLETE) == null) {
       history.save(SavedHistory.IS_COMPLETE, new byte[] {(byte) (areComplete ? 1 : 0)});
     }
+  }
+
+  /** They are the merged heads', for a seat that had lost both folders before the merge. */
+  public static void noteStandIn(Disk history) {
+    history.save(STAND_IN, new byte[] {1});
+  }
+
+  static boolean standIn(Disk history) {
+    return history.load(STAND_IN) != null;
+  }
+
+  /** As the debts make them. */
+  public Weights weights(Roster roster, Rules rules) {
+    var certified = new CertifiedDebts();
+    stateIn(certified);
+    return DebtWeights.of(certified, roster, rules, _ -> false, _ -> false);
   }
 
   /** In two minutes, since an estimate goes on only from one that has a later one. */

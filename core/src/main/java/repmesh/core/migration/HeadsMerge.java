@@ -7,8 +7,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import repmesh.core.bytes.Hash;
 import repmesh.core.log.Head;
+import repmesh.core.log.Page;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.StoredPage;
 import repmesh.core.roster.Directory;
@@ -42,6 +44,7 @@ public final class HeadsMerge {
   private final Map<Head, StoredPage> wholePages =
       new TreeMap<>(Comparator.comparing(Head::hash, (a, b) -> a.compareBytes(b)));
 
+  private final Map<Hash, Page> uncounted = new TreeMap<>((a, b) -> a.compareBytes(b));
   private final OldFindings findings = new OldFindings();
 
   public HeadsMerge(Roster roster, Verifier verifier) {
@@ -60,11 +63,17 @@ public final class HeadsMerge {
     if (node != null && node.isSeated()) {
       findings.add(heads.findings());
     }
+    for (Page page : heads.uncounted()) {
+      if (uncounted.putIfAbsent(page.head().hash(), page) == null) {
+        requireSigned(
+            page.header().isLegacy()
+                && page.signed().isGenuine(seats, seats.roster().meshId(), verifier),
+            file,
+            page.reporter());
+      }
+    }
     for (NodeHeads.Chain chain : heads.chains()) {
-      RefusedException.unless(
-          chain.isGenuine(seats, verifier),
-          "%s has pages of %s that no key of this roster has signed; give the newest roster, or leave the file out"
-              .formatted(file, nameOf(chain.log())));
+      requireSigned(chain.isGenuine(seats, verifier), file, chain.log());
       Reporter author = seats.find(chain.log());
       // Version 9 has closed such a log, so only a thief can have added to it.
       if (author != null && author.retired() && !chain.top().isLegacy()) {
@@ -81,12 +90,20 @@ public final class HeadsMerge {
     }
   }
 
+  private void requireSigned(boolean isSigned, String file, int log) {
+    RefusedException.unless(
+        isSigned,
+        "%s has pages of %s that no key of this roster has signed; give the newest roster, or leave the file out"
+            .formatted(file, nameOf(log)));
+  }
+
   /** The seats that have given no file. */
   public List<String> absentSeats() {
-    return seats.roster().seats().stream()
-        .filter(seat -> !fileOfNode.containsKey(seat.number()))
-        .map(seat -> seat.name())
-        .toList();
+    return absent().map(Reporter::name).toList();
+  }
+
+  private Stream<Reporter> absent() {
+    return seats.roster().seats().stream().filter(seat -> !fileOfNode.containsKey(seat.number()));
   }
 
   /** Whether those could have all the honest copies of a page that the marks do not cover. */
@@ -104,7 +121,11 @@ public final class HeadsMerge {
     var ends = new ArrayList<MergedHeads.End>();
     branches.forEach((log, all) -> ends.add(endOf(log, joined(all), split.contains(log))));
     return new MergedHeads(
-        seats.roster().meshId(), ends, findings.reachedBy(seats.roster().liarsAtMost() + 1));
+        seats.roster().meshId(),
+        ends,
+        findings.reachedBy(seats.roster().liarsAtMost() + 1),
+        List.copyOf(uncounted.values()),
+        absent().map(Reporter::number).toList());
   }
 
   private Branch branchOf(NodeHeads.Chain chain) {

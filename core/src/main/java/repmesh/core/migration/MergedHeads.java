@@ -7,6 +7,7 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.certification.CarriedFindings;
 import repmesh.core.log.Head;
+import repmesh.core.log.Page;
 import repmesh.core.log.StoredPage;
 import repmesh.core.replication.finality.SavedMark;
 import repmesh.core.roster.Reporter;
@@ -15,8 +16,15 @@ import repmesh.core.roster.Reporter;
  * Where the logs of a stopped mesh end. An operator puts it beside each key, so it is believed.
  *
  * @param findings what over f seats had saved without certificates
+ * @param uncounted the pages that may {@linkplain OldClears lift} a block of those
+ * @param absent the seats that gave no file
  */
-public record MergedHeads(Hash mesh, List<End> ends, CarriedFindings findings) {
+public record MergedHeads(
+    Hash mesh,
+    List<End> ends,
+    CarriedFindings findings,
+    List<Page> uncounted,
+    List<Integer> absent) {
   private static final String TITLE = "repmesh merged heads 1";
 
   /**
@@ -52,10 +60,23 @@ public record MergedHeads(Hash mesh, List<End> ends, CarriedFindings findings) {
     }
   }
 
+  /** All that it has, some of them twice. A disk with no clear may have had a newer accusation. */
+  Stream<Page> lastOldPages() {
+    return Stream.concat(
+        uncounted.stream(),
+        ends.stream()
+            .filter(End::isOld)
+            .flatMap(end -> end.lastPages.stream().map(StoredPage::page)));
+  }
+
   public static MergedHeads read(ByteReader in) {
     ByteReader.require(in.text().equals(TITLE), "it is no file of merged heads");
     return new MergedHeads(
-        Hash.read(in), in.list(Reporter.LIMIT, End::read), CarriedFindings.read(in));
+        Hash.read(in),
+        in.list(Reporter.LIMIT, End::read),
+        CarriedFindings.read(in),
+        in.remaining() > 0 ? in.list(in.remaining(), Page::read) : List.of(),
+        in.remaining() > 0 ? in.list(Reporter.LIMIT, Reporter::readNumber) : List.of());
   }
 
   public void write(ByteWriter out) {
@@ -63,5 +84,7 @@ public record MergedHeads(Hash mesh, List<End> ends, CarriedFindings findings) {
     mesh.write(out);
     out.list(ends, End::write);
     findings.write(out);
+    out.list(uncounted, Page::write);
+    out.list(absent, (seat, to) -> to.number(seat));
   }
 }

@@ -1,15 +1,19 @@
 package repmesh.core.migration;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.certification.CarriedFindings;
 import repmesh.core.host.Disk;
 import repmesh.core.legacy.LegacyMembers;
+import repmesh.core.legacy.LegacyPage;
 import repmesh.core.legacy.LegacyValues;
 import repmesh.core.log.Page;
+import repmesh.core.log.PageHeader;
 import repmesh.core.log.PageStore;
 import repmesh.core.log.StoredPage;
 import repmesh.core.membership.LogQuorums;
@@ -106,6 +110,9 @@ public record Migration(
 
   private void convertKeyFolder(@Nullable MergedHeads heads) {
     var pages = new PageStore(data.vault());
+    if (heads != null && files.load(KeyFiles.Name.TAIL) == null) {
+      takeOwnLastPage(heads, pages);
+    }
     OldTail tail = OldTail.find(files, data::load, pages, directory.get(self));
     byte[] savedMarks = files.load(KeyFiles.Name.MARKS);
     if (!hasPresentMarks(files) && (tail != null || savedMarks != null)) {
@@ -126,10 +133,33 @@ public record Migration(
         carryFindings(heads, tail != null);
       }
       files.replace(KeyFiles.Name.MARKS, marks.toBytes());
+    } else if (heads != null && hasLostBothFolders() && heads.absent().contains(self)) {
+      carryFindings(heads, false);
+      CarriedFindings.noteStandIn(history);
+      sync.accept(history);
     }
     if (tail != null) {
       files.replace(KeyFiles.Name.TAIL, tail.toBytes());
     }
+  }
+
+  private boolean hasLostBothFolders() {
+    return files.load(KeyFiles.Name.TAIL) == null && !hasPresentMarks(files) && !hasOldData();
+  }
+
+  /**
+   * Version 6 sent a page before it stored it. Without that page the disk would pass for a backup,
+   * but its draft shows that it is none.
+   */
+  private void takeOwnLastPage(MergedHeads heads, PageStore pages) {
+    LegacyValues values = data::load;
+    LegacyPage draft = values.predatesLastSeal(self) ? values.draft(self) : null;
+    heads.ends().stream()
+        .flatMap(end -> end.lastPages().stream().limit(1))
+        .filter(
+            it -> draft != null && it.page().head().equals(PageHeader.of(draft.header()).head()))
+        .filter(it -> !pages.holds(it.page()))
+        .forEach(pages::put);
   }
 
   /** Those versions kept no marks. A log of which the disk says nothing is unknown, not empty. */
@@ -162,7 +192,14 @@ public record Migration(
     var findings = new OldFindings();
     findings.add(OldFindings.in(data::load, directory.roster(), rules));
     findings.add(heads == null ? CarriedFindings.NONE : heads.findings());
-    findings.reachedBy(1).saveIn(history);
+    CarriedFindings saved = findings.reachedBy(1);
+    var clears = new OldClears(directory.roster(), rules);
+    Set<Integer> forkers = OldFindings.forkersIn(data::load);
+    Stream<Page> pages =
+        Stream.concat(
+            clears.pagesIn(new PageStore(data.vault()), saved, forkers::contains).stream(),
+            heads == null ? Stream.empty() : heads.lastOldPages());
+    clears.tally(saved, pages.filter(it -> !forkers.contains(it.reporter()))).saveIn(history);
     if (isKeyOld) {
       CarriedFindings.noteIn(history, hasOldData() || heads != null);
     }

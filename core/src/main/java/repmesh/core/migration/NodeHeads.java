@@ -23,8 +23,13 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Rules;
 import repmesh.core.roster.Verifier;
 
-/** Where one stopped node's logs end, beyond what it knows to be final. Its node may have lied. */
-public record NodeHeads(Hash mesh, int node, List<Chain> chains, CarriedFindings findings) {
+/**
+ * Where one stopped node's logs end, beyond what it knows to be final. Its node may have lied.
+ *
+ * @param uncounted the pages that may {@linkplain OldClears lift} a block of its findings
+ */
+public record NodeHeads(
+    Hash mesh, int node, List<Chain> chains, CarriedFindings findings, List<Page> uncounted) {
   static final int MAX_HEADERS = 256;
 
   private static final String TITLE = "repmesh heads 1";
@@ -116,13 +121,14 @@ public record NodeHeads(Hash mesh, int node, List<Chain> chains, CarriedFindings
             chainFrom(last, pages, Reporter.isGuest(log) ? directory.invitation(log) : null));
       }
     }
-    return new NodeHeads(
-        directory.roster().meshId(),
-        self,
-        chains,
+    CarriedFindings findings =
         OldTail.isIn(files, data::load, self)
             ? OldFindings.in(data::load, directory.roster(), rules)
-            : CarriedFindings.NONE);
+            : CarriedFindings.NONE;
+    List<Page> uncounted =
+        new OldClears(directory.roster(), rules)
+            .pagesIn(pages, findings, OldFindings.forkersIn(data::load)::contains);
+    return new NodeHeads(directory.roster().meshId(), self, chains, findings, uncounted);
   }
 
   public static NodeHeads read(ByteReader in) {
@@ -131,7 +137,8 @@ public record NodeHeads(Hash mesh, int node, List<Chain> chains, CarriedFindings
         Hash.read(in),
         Reporter.readNumber(in),
         in.list(Reporter.LIMIT, Chain::read),
-        CarriedFindings.read(in));
+        CarriedFindings.read(in),
+        in.remaining() > 0 ? in.list(in.remaining(), Page::read) : List.of());
   }
 
   public void write(ByteWriter out) {
@@ -140,6 +147,7 @@ public record NodeHeads(Hash mesh, int node, List<Chain> chains, CarriedFindings
     out.number(node);
     out.list(chains, Chain::write);
     findings.write(out);
+    out.list(uncounted, Page::write);
   }
 
   private static @Nullable StoredPage lastPage(PageStore pages, int log) {

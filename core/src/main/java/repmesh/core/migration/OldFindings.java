@@ -34,17 +34,19 @@ final class OldFindings {
           row.prefix(),
           new CarriedFindings.Times(row.prefix(), row.attackMillis(), row.clearMillis()));
     }
-    Set<Integer> forked =
-        LegacyMembers.in(values).forks().stream()
-            .map(fork -> fork.first().header().reporter())
-            .collect(Collectors.toCollection(TreeSet::new));
     LegacyDebts saved = LegacyDebts.in(values);
     return new CarriedFindings(
         saved == null ? NEVER : saved.minute() * CertifiedDebts.MINUTE_MILLIS,
         new ArrayList<>(quorums.values()),
         saved == null
             ? new TreeMap<>()
-            : LegacyLedgers.levelsOf(saved, roster, rules, forked::contains));
+            : LegacyLedgers.levelsOf(saved, roster, rules, forkersIn(values)::contains));
+  }
+
+  static Set<Integer> forkersIn(LegacyValues values) {
+    return LegacyMembers.in(values).forks().stream()
+        .map(fork -> fork.first().header().reporter())
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** One disk counts once for a prefix, however often it lists that. */

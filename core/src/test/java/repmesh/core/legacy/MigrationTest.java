@@ -163,7 +163,9 @@ class MigrationTest {
     Roster roster = new TestMesh(seats, 1, Rules.DEFAULT).founders().roster();
     var merge = new HeadsMerge(roster, FakeSigner.VERIFIER);
     for (int node = 0; node < files; node++) {
-      merge.add("" + node, new NodeHeads(roster.meshId(), node, List.of(), CarriedFindings.NONE));
+      merge.add(
+          "" + node,
+          new NodeHeads(roster.meshId(), node, List.of(), CarriedFindings.NONE, List.of()));
     }
 
     assertThat(merge.mayLackPages()).isEqualTo(isShort);

@@ -32,6 +32,7 @@ import repmesh.core.roster.Directory;
 import repmesh.core.roster.Domain;
 import repmesh.core.roster.Rules;
 import repmesh.core.roster.SignedRoster;
+import repmesh.core.testing.MemoryFolder;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 
@@ -69,6 +70,18 @@ public final class OldMesh {
   void wipe(int node) {
     store(log(node, 5, _ -> false));
     mesh.node(node).data().wipe();
+  }
+
+  /** Version 6 had no folder beside the key. */
+  void beOfVersionSix() {
+    for (TestNode node : mesh.nodes()) {
+      node.kill();
+      node.besideKey().wipe();
+      MemoryFolder.Content data = node.data().backup();
+      data.values().remove(LegacyValues.PREFIX + "expects-last-seal");
+      node.data().restore(data);
+      save(node.number(), "claim-" + node.number(), out -> out.number(1));
+    }
   }
 
   /** A page a second up to the stop. Each of those that are named has one entry, with a key. */

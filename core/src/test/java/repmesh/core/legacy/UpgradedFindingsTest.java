@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.certification.Vote;
@@ -162,6 +164,43 @@ class UpgradedFindingsTest {
         .allMatch(node -> node.core().decisions().isCertified(TARGET) && weight(node, 6) < 0.1)
         .flatMap(TestNode::changes)
         .noneMatch(change -> change.prefix().equals(lifted));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 4, 1", "7, 5, 1", "11, 7, 2"})
+  void theyStandInForSeatsThatHadLostBothFolders(int seats, int started, int wiped) {
+    var six = new OldMesh(seats, 1);
+    mergeWithoutBothFoldersOf(wiped, six);
+
+    six.start(node -> node < started);
+
+    six.mesh.awaitAll(20_000, Attacks::isFresh);
+    assertThat(six.mesh.running()).allMatch(node -> node.stateOf(TARGET) == State.BLOCK);
+  }
+
+  @Test
+  void butNotOnceTheMeshHasRun() {
+    mergeWithoutBothFoldersOf(1, old);
+    old.start(_ -> true);
+    old.mesh.awaitAll(20_000, Attacks::isFresh);
+    old.mesh.run(20_000);
+    old.mesh.nodes().forEach(TestNode::kill);
+
+    old.mesh.node(0).data().wipe();
+    old.mesh.node(0).besideKey().wipe();
+    old.start(node -> node < 5);
+    old.mesh.run(30_000);
+
+    assertThat(old.mesh.running()).noneMatch(Attacks::isFresh);
+  }
+
+  private static void mergeWithoutBothFoldersOf(int wiped, OldMesh six) {
+    var block = new LegacyQuorums(TARGET, OLD_MILLIS, 0);
+    six.mesh.nodes().forEach(node -> six.saveQuorums(node.number(), List.of(block)));
+    six.mesh.nodes().forEach(node -> six.store(six.log(node.number(), 5, _ -> false)));
+    six.beOfVersionSix();
+    IntStream.range(0, wiped).forEach(node -> six.mesh.node(node).data().wipe());
+    six.mergeHeads(node -> node >= wiped);
   }
 
   @Test

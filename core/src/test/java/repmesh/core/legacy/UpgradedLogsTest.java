@@ -117,17 +117,31 @@ class UpgradedLogsTest {
   void aKeyFromBeforeLastSealsGoesOnFromItsDisk() {
     var old = new OldMesh(7, 12);
     old.store(old.log(0, 10, _ -> true), _ -> true);
-    for (TestNode node : old.mesh.nodes()) {
-      node.kill();
-      node.besideKey().wipe();
-      MemoryFolder.Content data = node.data().backup();
-      data.values().remove(LegacyValues.PREFIX + "expects-last-seal");
-      node.data().restore(data);
-      old.save(node.number(), "claim-" + node.number(), out -> out.number(1));
-    }
+    old.beOfVersionSix();
     old.start(node -> node != 6);
     old.write(0, 11);
     old.write(1, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneThatHadOnlyDraftedItsLastPageCountsAtOnceButAnOlderDiskDoesNot(boolean hasDraft) {
+    var old = new OldMesh(7, 12);
+    List<LegacyPage> log = old.log(0, 10, _ -> true);
+    old.store(log.subList(0, 9), _ -> true);
+    old.store(log, node -> node > 0);
+    old.save(0, "draft-0", log.get(hasDraft ? 9 : 8)::write);
+    old.beOfVersionSix();
+    old.mergeHeads(_ -> true);
+
+    old.start(node -> node < 6);
+    old.mesh.run(30_000);
+
+    // After a reboot a node needs five answers, of seats that have not gone back.
+    assertThat(old.mesh.node(1).core().writeObstacle() == null).isEqualTo(hasDraft);
+    old.start(node -> node == 6);
+    old.write(0, 10);
+    old.write(0, 11);
   }
 
   @Test

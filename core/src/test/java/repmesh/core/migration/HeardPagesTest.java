@@ -42,7 +42,8 @@ class HeardPagesTest {
     for (int node = 0; node < pages.length; node++) {
       var chain =
           new NodeHeads.Chain(null, List.of(pages[node]), List.of(pages[node].page().header()));
-      var heads = new NodeHeads(roster.meshId(), node, List.of(chain), CarriedFindings.NONE);
+      var heads =
+          new NodeHeads(roster.meshId(), node, List.of(chain), CarriedFindings.NONE, List.of());
       merge.add(
           "file-" + node, ByteReader.decode(ByteWriter.encode(heads::write), NodeHeads::read));
     }
