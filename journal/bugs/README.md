@@ -688,6 +688,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [restored-backup-ignored: a backup beside a newer store was never read](restored-backup-ignored.md)
 - [retention-deletes-unarchived: a quiet log was deleted, and reached no archive](retention-deletes-unarchived.md)
 - [retire-while-fetching: a roster took a log's only copies while its other holders fetched](retire-while-fetching.md)
+- [retired-accuser-completes-a-block, retired-block-stays](retired-accuser-completes-a-block.md)
 - [retired-as-a-cut-begins: a retired author was taken to have stopped](retired-as-a-cut-begins.md)
 - [A retired site lost its last entries](retired-site-loses-entries.md)
 - [retirement-erases-debts](retirement-erases-debts.md)
@@ -824,7 +825,9 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [unsaved-claims-void-history](unsaved-claims-void-history.md)
 - [unsynced-vote-forgotten](unsynced-vote-forgotten.md)
 - [until-lags-at-size](until-lags-at-size.md)
+- [upgrade-237feffb-wiped](upgrade-237feffb-wiped.md)
 - [A crash in the upgrade could leave seats without marks (refuted)](upgrade-crash-loses-marks.md)
+- [upgrade-drops-acknowledged-lift](upgrade-drops-acknowledged-lift.md)
 - [upgrade-hides-pages-before-split: after the upgrade, the entries before a split stayed unreadable](upgrade-hides-pages-before-split.md)
 - [upgrade-losses](upgrade-losses.md)
 - [An upgrade waited for the founders](upgrade-needs-founders.md)
@@ -832,10 +835,10 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [An upgrade shortened blocks](upgrade-shortens-blocks.md)
 - [An upgrade after new keys waited for every seat](upgrade-stale-after-new-keys.md)
 - [upgrade-stays-stale: no way out for a block that came during the stop](upgrade-stays-stale.md)
-- [version-6-needs-every-seat, upgrade-237feffb-wiped, upgrade-drops-acknowledged-lift](upgrades-that-stay-open.md)
 - [use-window-forgets](use-window-forgets.md)
 - [verify-ignores-threshold](verify-ignores-threshold.md)
 - [verify-skips-a-mark](verify-skips-a-mark.md)
+- [version-6-needs-every-seat](version-6-needs-every-seat.md)
 - [A change that a roster had voided was confirmed](voided-change-confirmed.md)
 - [A voided entry that was still in force could not be removed](voided-entry-cannot-be-removed.md)
 - [voided-outcomes-return](voided-outcomes-return.md)

@@ -1,6 +1,6 @@
 # late-certificate-dropped
 
-**Open.** A cure was built and taken out again.
+**Fixed where seats are added,** and wherever W − f seats' votes were heard. [A part is left](#what-is-left).
 
 **Found by** the simulator's scenario `overload`, with 5 founders and no liars: seed 7900352 on `514f5c06`, and seed 8100022 after "Mark paused early blocks that may be older than the pause".
 
@@ -8,9 +8,19 @@
 
 **Cause.** The seats had endorsed the claim before their seal, and cuts held the votes up. A closer waits only briefly for certificates, so the closing lacked this one. The votes then came, and completed it. The new term keeps only what its closing has, since liars may own an earlier roster. Under the new roster the block was no quorum. The first seed was traced by its messages, and the second only by its events.
 
-**Test.** `LateCertificatesTest`, expected to fail. One node gets the certificate and is cut off. The others then add seats, or retire its accusers.
+**Fix.** As a term begins, a node recalls each claimed quorum that W − f old seats have vouched for, or that it had found in its own evidence under the old roster. The new term then certifies it. So a seat endorses only what its own evidence bore out or what is true by counting, as everywhere else, and no vote of a liar stands in for evidence. Seats that are about to count have that evidence too, since they run before their date.
 
-## The attempt
+A node recalls nothing unless it saw the old seats sign the closing, under 10 s ago. The first attempt asked only for the 10 s. But nodes that liars have kept on a roster two terms old can be in step with the latest change, and with the liars could be W − f seats.
+
+**Cost.** One pass over the open claims at each change. A bare quorum that was claimed just before seats began to count now blocks, as it would have a second earlier. If only some seats recall one, they state no ceiling time for up to 5 s. Nothing that is sent changes. Earlier releases recall nothing, but count what W − f seats do.
+
+**Test.** `LateCertificatesTest`. One node gets the certificate and is cut off, and the others add seats. Its four cases failed before. `aQuorumThatFewSeatsHadFoundIsNotCarriedOver` shows the other side.
+
+## What is left
+
+The roster retires an accuser, and under W − f votes reached the seats that stay. Their evidence then has no quorum, since a retired key weighs nothing as soon as it is known. The one node's certificate rests on retired keys, which may be stolen by the time that it is shown. To take it would let a liar with discarded keys block anything, so it stays dropped. `LateCertificatesTest.soDoesOneWhoseAccusersAreRetired` is expected to fail.
+
+## The first attempt
 
 It is the commit "Vote again on quorums that the last term left open", and the next one takes it out. It has no new message, and leaves the closing alone.
 
@@ -18,7 +28,7 @@ As a term begins, each node looks at the last term's ballots, and recalls the qu
 
 | recalled | seed 8100022 | the test's four growths | its retirement |
 |---|---|---|---|
-| nothing, as today | fails | fail | fails |
+| nothing | fails | fail | fails |
 | what W − f old seats have vouched for | passes | not run. The others hear two votes of three | not run. The same |
 | also a block that over f have, if no seat was retired | passes | pass | fails |
 
@@ -26,7 +36,7 @@ Seed 7900352 had taken another path by then, and passes without a cure. With the
 
 **Why it is out.** Over f votes are all that a node can count on, since W signers of a certificate and W of a closing have no more in common. But f of those can be liars. Then one honest seat, whose evidence has 20%, makes all endorse a block that their own does not bear out. So liars could steer, which is worse than this bug.
 
-W − f votes are safe by the same argument as counting, since every seat would have counted them but for its seal. That row was run on the one seed only, and there was no time to run the suites on it. **It is the next step:** take the commit, and delete `vouchedByOverF` with its use. It leaves the blocks whose votes few have heard.
+W − f votes are safe by the same argument as counting, since every seat would have counted them but for its seal. They leave the blocks whose votes few have heard, which the node's own evidence now covers.
 
 **What failed on the way.**
 

@@ -167,6 +167,15 @@ final class OwnFindings {
     };
   }
 
+  /** Whether it would claim that quorum, or a newer one, and would endorse this claim of it. */
+  boolean hasFound(Finding.Quorum quorum, long turnMillis) {
+    return freshness.isWhole()
+        && (quorum.stance() == Stance.CLEAR
+            || attacks.waitingMillis(quorum.prefix()) >= quorum.millis())
+        && !isHopeless(quorum, turnMillis)
+        && bearsOut(quorum, turnMillis);
+  }
+
   /** A note bears out no other origin than its own, unless the evidence is lost. */
   private boolean isRecalled(Finding.Quorum quorum, long turnMillis) {
     Origin own = recalled.originOf(quorum);

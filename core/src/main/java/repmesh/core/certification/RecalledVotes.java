@@ -16,13 +16,14 @@ import repmesh.core.table.SaltedMap;
 import repmesh.core.time.MeshClock;
 
 /**
- * The quorums for which this seat {@linkplain SavedVotes vouched} before its start, and has no
- * certificate. Another node may have shown one. So the seat enforces, claims and endorses them, and
- * meanwhile makes nobody fresh.
+ * The quorums for which this seat {@linkplain SavedVotes vouched} before its start, or that the
+ * last term has {@linkplain LeftOpenClaims left open}, and that have no certificate. Another node
+ * may have shown one. So the seat enforces, claims and endorses them, and meanwhile makes nobody
+ * fresh.
  *
  * <p>It lets go of all once too few seats can recall any for there to have been a certificate. And
  * once it has been whole for 5 s, of those that its evidence no longer bears out: the others could
- * never endorse them.
+ * never endorse them. Of a term's it then keeps none, since the new rules may refuse them.
  */
 final class RecalledVotes {
   /** A few rounds of votes, which leave a mesh that starts the time to be fresh. */
@@ -39,6 +40,7 @@ final class RecalledVotes {
   private final Map<Prefix, Long> turns;
 
   private long wholeSinceMillis = Long.MAX_VALUE;
+  private long recalledByAllMillis = NEVER;
 
   RecalledVotes(
       CertifiedFindings certified,
@@ -63,6 +65,13 @@ final class RecalledVotes {
         .merge(
             quorum.prefix(), quorum, (one, other) -> one.millis() < other.millis() ? other : one);
     changed.accept(quorum.prefix());
+  }
+
+  /** Until the other seats have begun the term too, their ceiling times say nothing of it. */
+  void addLeftOpen(Finding.Quorum quorum, long turnMillis) {
+    wholeSinceMillis = Long.MAX_VALUE;
+    recalledByAllMillis = clock.nowMillis() + Timing.SPREAD_MILLIS;
+    add(quorum, turnMillis);
   }
 
   boolean isEmpty() {
@@ -113,11 +122,12 @@ final class RecalledVotes {
     }
     long nowMillis = clock.nowMillis();
     wholeSinceMillis = freshness.isWhole() ? Math.min(wholeSinceMillis, nowMillis) : Long.MAX_VALUE;
-    if (freshness.haveTooFewLeftToCertify()) {
+    if (freshness.haveTooFewLeftToCertify(recalledByAllMillis)) {
       clear();
     } else if (nowMillis - wholeSinceMillis > REVIEW_MILLIS) {
       wholeSinceMillis = nowMillis;
-      all().filter(isInEvidence.negate()).toList().forEach(this::drop);
+      boolean areLeftOpen = recalledByAllMillis != NEVER;
+      all().filter(it -> areLeftOpen || !isInEvidence.test(it)).toList().forEach(this::drop);
     }
   }
 

@@ -243,6 +243,12 @@ public final class Membership {
         .toList();
   }
 
+  /** Whether it holds a closing of the term in force that W seats of that term have signed. */
+  public boolean isClosedByOldSeats() {
+    Seal seal = seals.last();
+    return seal != null && seals.closing() != null && closersFor(seal).areOldSeats();
+  }
+
   public Set<Integer> unsettledPlaces() {
     return saved.unsettledPlaces();
   }

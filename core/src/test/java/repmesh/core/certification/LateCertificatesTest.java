@@ -17,25 +17,30 @@ class LateCertificatesTest {
   /** Two of ten still bear the quorum out, though nobody finds it. Two of twelve do not. */
   @ParameterizedTest
   @CsvSource({"10, 1", "10, 5", "12, 1", "12, 6"})
-  @KnownBug("late-certificate-dropped")
   void aBlockStaysThoughItIsNoQuorumOfTheLargerRoster(int seats, int seed) {
     var story = new Story(5, seed);
-    Roster next = story.mesh.founders().roster();
-    long dateMillis = story.mesh.nowMillis() + 12_000;
-    for (int seat = 5; seat < seats; seat++) {
-      next = next.add(TestMesh.applicant(seat), dateMillis);
-    }
-    story.publish(next);
-    for (int seat = 5; seat < seats; seat++) {
-      story.mesh.add(seat, TestMesh.sign(next), null).start();
-    }
-    story.mesh.run(11_000);
+    runUntilJustBeforeItHas(seats, story);
 
     certifyAtNodeZeroAlone(story);
     healOnceTheOthersHave(seats, story);
 
     assertThat(story.unblocked()).isEmpty();
     assertThat(story.honest()).allMatch(node -> Story.isFresh(node) && Story.blocks(node));
+  }
+
+  /** Two votes of five could be those of a liar and one misled seat. */
+  @Test
+  void aQuorumThatFewSeatsHadFoundIsNotCarriedOver() {
+    var story = new Story(5, 1);
+    runUntilJustBeforeItHas(12, story);
+
+    story.mesh.cut(seat -> seat < 2);
+    story.say(Kind.ATTACK, TARGET, 0, 2);
+    story.mesh.run(500);
+    assertThat(Story.awaitsCertificate(story.mesh.node(0))).isTrue();
+    healOnceTheOthersHave(12, story);
+
+    assertThat(story.honest()).allMatch(node -> Story.isFresh(node) && !Story.lists(node));
   }
 
   @Test
@@ -49,6 +54,19 @@ class LateCertificatesTest {
     healOnceTheOthersHave(3, story);
 
     assertThat(story.unblocked()).isEmpty();
+  }
+
+  private static void runUntilJustBeforeItHas(int seats, Story story) {
+    Roster next = story.mesh.founders().roster();
+    long dateMillis = story.mesh.nowMillis() + 12_000;
+    for (int seat = 5; seat < seats; seat++) {
+      next = next.add(TestMesh.applicant(seat), dateMillis);
+    }
+    story.publish(next);
+    for (int seat = 5; seat < seats; seat++) {
+      story.mesh.add(seat, TestMesh.sign(next), null).start();
+    }
+    story.mesh.run(11_000);
   }
 
   /** Seats 0 to 2 endorse it. The vote of seat 0 reaches nobody, and 3 and 4 hear none. */
