@@ -674,6 +674,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [restart-behind-two-links](restart-behind-two-links.md)
 - [restart-counts-blocks-again](restart-counts-blocks-again.md)
 - [restart-drops-neighbours-verdict](restart-drops-neighbours-verdict.md)
+- [restart-forgets-a-shown-end](restart-forgets-a-shown-end.md)
 - [A restart forgot the farewells of retired seats](restart-forgets-farewells.md)
 - [restart-forgets-old-votes](restart-forgets-old-votes.md)
 - [restart-forgets-traces](restart-forgets-traces.md)

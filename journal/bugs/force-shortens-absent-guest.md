@@ -17,7 +17,7 @@ It is encoded as one more listed page, with no hash. An earlier node takes that 
 - To close the log, as that of a lost key. A guest that was off for an hour would need a new key.
 - To take a lone survivor's final head. Its pages cannot be tied to those that the lagging survivor has, so a liar could replace its log's past. That stays an operator's word: a forced roster with new keys for all the other seats. It was thought not to help afterwards, but does.
 
-**Cost.** Until the operator gives that word, the lone survivor takes no posts, as before. The log of an author that never returns has no known end, like a lost seat's. Its entries are read by range, and to force again takes in what a holder brings back. A node that restarts in the same term waits for that author's word again.
+**Cost.** Until the operator gives that word, the lone survivor takes no posts, as before. The log of an author that never returns has no known end, like a lost seat's. Its entries are read by range, and to force again takes in what a holder brings back.
 
 **Test.** `ClosingCoversTest.theLogOfAnAuthorThatIsDownHasNoKnownEndUntilItIsBack`, `norAfterRestartsAndNewKeysOnEmptyDisks` and `aLoneSurvivorsLogDoesNotEndWhereALaggingOneLeftIt`, and the case of this name.
 

@@ -188,7 +188,7 @@ final class ClosingRows {
           .forEach(beyond::add);
     }
     var row = new Row(log, head, List.copyOf(beyond), closedBy(log));
-    return lacksEnd(row) || (stated.hasUnknownPage(log) && mayLackEnd(row))
+    return lacksEnd(row) || (stated.hasUnknownPage(log) && mayLackEnd(row, isLastResort))
         ? row.awaitingAuthor()
         : row;
   }
@@ -201,7 +201,9 @@ final class ClosingRows {
     if (staysClosed(log)) {
       return row.equals(finality.unsettledRow(log));
     }
-    if (!isOnLine(log, row.head()) || !remembers(log) || (row.awaitsAuthor() && !mayLackEnd(row))) {
+    if (!isOnLine(log, row.head())
+        || !remembers(log)
+        || (row.awaitsAuthor() && !mayLackEnd(row, isLastResort))) {
       return false;
     }
     if (isGivenUp(log)) {
@@ -271,10 +273,14 @@ final class ClosingRows {
   }
 
   /**
-   * Whether an honest seat could find so. It costs little, since the author's next word ends it.
+   * Whether an honest seat could find so. The author may never speak again, so a seat that has seen
+   * the end first gives the closings that have it their chance.
    */
-  private boolean mayLackEnd(Row row) {
-    return !row.isClosed() && (isForcedOn(row.log()) || finality.awaitedAuthor(row.log()));
+  private boolean mayLackEnd(Row row, boolean isLastResort) {
+    int log = row.log();
+    return !row.isClosed()
+        && (isForcedOn(log)
+            || (isLastResort ? finality.awaitedAuthor(log) : finality.awaitsAuthor(log)));
   }
 
   private boolean isForcedOn(int log) {

@@ -9,9 +9,13 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Disk;
 import repmesh.core.log.Head;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.membership.Closing;
+import repmesh.core.roster.Reporter;
 
 /**
  * What the term's closing lets this node say of each log. Until a line has passed through every
@@ -21,6 +25,9 @@ import repmesh.core.membership.Closing;
 final class HandedOverLogs {
   private static final Comparator<Head> BY_NUMBER = Comparator.comparingLong(Head::number);
 
+  private static final String STATED_ENDS = "stated-ends";
+
+  private final Disk besideKey;
   private final IntFunction<Line> lines;
   private final IntPredicate isRetired;
   private final Map<Integer, Closing.Row> unsettled = new TreeMap<>();
@@ -36,7 +43,8 @@ final class HandedOverLogs {
   /**
    * @param isRetired whether the term in force has retired the log's key
    */
-  HandedOverLogs(IntFunction<Line> lines, IntPredicate isRetired) {
+  HandedOverLogs(Disk besideKey, IntFunction<Line> lines, IntPredicate isRetired) {
+    this.besideKey = besideKey;
     this.lines = lines;
     this.isRetired = isRetired;
   }
@@ -51,6 +59,7 @@ final class HandedOverLogs {
     closing.rows().stream()
         .filter(Closing.Row::awaitsAuthor)
         .forEach(row -> statedEnds.put(row.log(), Long.MAX_VALUE));
+    loadStatedEnds();
     unsettled.clear();
     unsettled.putAll(byLog);
     unsettled.values().removeIf(this::isMet);
@@ -74,8 +83,36 @@ final class HandedOverLogs {
     int log = heartbeat.reporter();
     long end = heartbeat.head().number();
     // An author that states less than the row has lost its tail.
-    if (awaitedAuthor(log) && heartbeat.stampMillis() >= closedMillis && end >= lastPage(log)) {
-      statedEnds.merge(log, end, Math::min);
+    if (awaitedAuthor(log)
+        && heartbeat.stampMillis() >= closedMillis
+        && end >= lastPage(log)
+        && end < statedEnds.getOrDefault(log, 0L)) {
+      statedEnds.put(log, end);
+      saveStatedEnds();
+    }
+  }
+
+  /** The author may never speak again. */
+  private void saveStatedEnds() {
+    var out = new ByteWriter();
+    out.number(closedMillis);
+    statedEnds.forEach((log, end) -> {
+      if (end != Long.MAX_VALUE) {
+        out.number(log);
+        out.number(end);
+      }
+    });
+    besideKey.save(STATED_ENDS, out.toBytes());
+    besideKey.syncSoon(() -> {});
+  }
+
+  private void loadStatedEnds() {
+    byte[] saved = besideKey.load(STATED_ENDS);
+    ByteReader in = saved == null ? null : new ByteReader(saved);
+    if (in != null && in.number() == closedMillis) {
+      while (in.remaining() > 0) {
+        statedEnds.replace(Reporter.readNumber(in), in.number());
+      }
     }
   }
 

@@ -62,7 +62,7 @@ final class Marks {
    */
   private final Set<Integer> unlearnt = new TreeSet<>();
 
-  private final HandedOverLogs handedOver = new HandedOverLogs(this::line, this::isRetired);
+  private final HandedOverLogs handedOver;
   private long version;
   private long markVersion;
   private long finalVersion;
@@ -83,6 +83,7 @@ final class Marks {
     this.clock = clock;
     this.pages = pages;
     this.membership = membership;
+    handedOver = new HandedOverLogs(folder.history(), this::line, this::isRetired);
     byte[] saved = file.load();
     byte[] receipts = folder.keptPages().load();
     hasLostMarks =

@@ -363,6 +363,45 @@ class ClosingCoversTest {
   }
 
   @Test
+  void anEndThatItHasShownOutlastsARestartOfAllAndItsNewKey() {
+    TestMesh mesh = TestMesh.ready(7, 1);
+    forceWithout(mesh, 6, 4);
+    mesh.node(6).start();
+    mesh.run(3 * FINAL_MILLIS);
+    mesh.node(6).kill();
+
+    List<TestNode> others = mesh.running();
+    others.forEach(TestNode::cutPower);
+    others.forEach(TestNode::start);
+    mesh.awaitAll(MINUTE, it -> it.core().unreadyReason() == null);
+
+    assertThat(readAt(mesh, _ -> true, 6, 100, false)).containsOnly(entries(1, 4));
+    Roster next = mesh.node(4).roster().roster().rotate("sensor-6", FakeSigner.numbered(11).key());
+    change(mesh, next, false, (_, _) -> {});
+    assertThat(readAt(mesh, _ -> true, 6, 100, false)).containsOnly(entries(1, 4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 7, 8, 9, 10})
+  void aSeatThatMissedItTakesItFromTheNextClosing(int absent) {
+    TestMesh mesh = TestMesh.ready(7, 1);
+    forceWithout(mesh, 6, 4);
+    mesh.node(absent).kill();
+    mesh.node(6).start();
+    mesh.run(3 * FINAL_MILLIS);
+    mesh.node(6).kill();
+    List<TestNode> others = mesh.running();
+    others.forEach(TestNode::kill);
+    others.forEach(TestNode::start);
+    mesh.node(absent).start();
+    mesh.awaitAll(MINUTE, it -> it.core().unreadyReason() == null);
+
+    change(mesh, moved(mesh, 4), false, (_, _) -> {});
+
+    assertThat(readAt(mesh, _ -> true, 6, 100, false)).containsOnly(entries(1, 4));
+  }
+
+  @Test
   void norAfterRestartsAndNewKeysOnEmptyDisks() {
     TestMesh mesh = TestMesh.ready(7, 1);
     int guest = addGuest(mesh, 5);
