@@ -394,6 +394,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [force-after-expiry-never-ends](force-after-expiry-never-ends.md)
 - [force-again-is-refused](force-again-is-refused.md)
 - [force-ends-a-waiting-seats-log](force-ends-a-waiting-seats-log.md)
+- [force-outruns-a-survivors-blocks](force-outruns-a-survivors-blocks.md)
 - [force-shortens-absent-guest, force-overrules-lone-survivor](force-shortens-absent-guest.md)
 - [force-with-a-lagging-survivor](force-with-a-lagging-survivor.md)
 - [forced-roster-unreadable](forced-roster-unreadable.md)

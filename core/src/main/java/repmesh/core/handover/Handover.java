@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
@@ -43,6 +44,7 @@ import repmesh.core.wire.MessageType;
  */
 public final class Handover {
   private static final long TURN_MILLIS = 250;
+  private static final int MOST_NAMES = 5;
 
   /** A proposal gets so long before the next is made, and before a seat objects to its rows. */
   private static final long ROUND_MILLIS = 2 * TURN_MILLIS;
@@ -52,6 +54,9 @@ public final class Handover {
 
   /** Gossip has then brought all that it will, and honest makers have had their turns. */
   private static final long LAST_RESORT_MILLIS = QUIET_MILLIS + Timing.SPREAD_MILLIS;
+
+  /** A liar can name claims that do not exist. A survivor has shown a certificate by then. */
+  private static final long UNPROVED_CLAIMS_MILLIS = 3 * Timing.PROMISE_MILLIS;
 
   /** One turn's proposal, which this node may not hold yet, and the consents to it. */
   private static final class Turn {
@@ -75,6 +80,9 @@ public final class Handover {
     List<Integer> lagging = List.of();
     byte @Nullable [] sealedClaims;
     long proposedUptimeMillis = Timing.NEVER;
+
+    /** When it last had a certificate whose ancestors it lacked, or else the attempt's start. */
+    long lackedUptimeMillis = beganUptimeMillis;
 
     Attempt(Seal seal) {
       this.seal = seal;
@@ -187,10 +195,27 @@ public final class Handover {
     return now == null ? List.of() : now.lagging;
   }
 
+  /** What a forced roster waits for here, in a sentence for an operator, or null. */
+  public @Nullable String waitsFor() {
+    Attempt now = attempt();
+    List<Integer> seats = now == null ? List.of() : awaitedSurvivors(now);
+    return now == null || seats.isEmpty()
+        ? null
+        : "This node is fetching the blocks of %s."
+            .formatted(
+                seats.stream()
+                    .limit(MOST_NAMES)
+                    .map(seat -> now.closers.roster().rows().get(seat).name())
+                    .collect(Collectors.joining(", ")));
+  }
+
   public void tick() {
     Attempt now = attempt();
     if (now == null || !clock.isKnown()) {
       return;
+    }
+    if (certification.lacksAncestors()) {
+      now.lackedUptimeMillis = clock.uptimeMillis();
     }
     now.turns.headMap(clock.nowMillis() - Timing.PROMISE_MILLIS).clear();
     for (Turn turn : List.copyOf(now.turns.descendingMap().values())) {
@@ -228,8 +253,16 @@ public final class Handover {
     return now.closers.roster().isSeated(peers.self())
         && membership.mayClose()
         && (!now.closers.areOldSeats()
-            ? now.ageMillis() >= Timing.SPREAD_MILLIS
+            ? now.ageMillis() >= Timing.SPREAD_MILLIS && awaitedSurvivors(now).isEmpty()
             : recall() != Recall.NONE && now.ageMillis() >= patienceMillis());
+  }
+
+  /** One survivor may have the last copy of every block, and its link may be thin. */
+  private List<Integer> awaitedSurvivors(Attempt now) {
+    return !now.closers.areOldSeats()
+            && clock.uptimeMillis() - now.lackedUptimeMillis < UNPROVED_CLAIMS_MILLIS
+        ? certification.seatsAhead(now.closers.roster())
+        : List.of();
   }
 
   /** A seat whose certificate the closing lacks has to drop it, and is stale for a moment. */
@@ -287,7 +320,7 @@ public final class Handover {
 
   /** Liars can go on completing certificates at single seats, and no claim gathers those now. */
   private byte[] claimsToCover(Attempt now) {
-    return now.isLastResort()
+    return now.isLastResort() && now.closers.areOldSeats()
         ? Objects.requireNonNull(now.sealedClaims)
         : certification.claimsToHandOver();
   }
