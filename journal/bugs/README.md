@@ -447,6 +447,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [heard-page-bars-merge: the upgrade refused an honest node's heads](heard-page-bars-merge.md)
 - [hidden-quorum](hidden-quorum.md)
 - [history-begins-late](history-begins-late.md)
+- [After a cut, nodes fetched the missed claims 28 kB at a time](history-in-small-batches.md)
 - [history-of-a-pause](history-of-a-pause.md)
 - [honeypot-calls-from-low-port](honeypot-calls-from-low-port.md)
 - [honeypot-order-guessed](honeypot-order-guessed.md)
@@ -592,6 +593,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [A command's output replaced a private key](output-replaces-key.md)
 - [over-rate](over-rate.md)
 - [overtaken-datagrams](overtaken-datagrams.md)
+- [A wiped node got its own log no sooner than all the others](own-log-comes-last.md)
 - [padding-erases-saved-history](padding-erases-saved-history.md)
 - [page-on-no-disk](page-on-no-disk.md)
 - [past-watch-rounds-away: `why --at` missed a watch at exactly 1%](past-watch-rounds-away.md)

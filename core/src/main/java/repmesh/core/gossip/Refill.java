@@ -146,6 +146,17 @@ final class Refill {
     servedMillis = yields ? patience.nowMillis() : servedMillis;
   }
 
+  /** Whether some of those pages are missing, and their holders have not been tried in vain. */
+  boolean seeks(int log, long first, long last) {
+    PageSearch search = searches.get(log);
+    return (search == null || !search.hasFailed()) && logs.lacksAny(logs.of(log), first, last);
+  }
+
+  /** Whether so many logs lack pages that the node cannot be in touch. */
+  boolean isOutOfTouch() {
+    return isOutOfTouch;
+  }
+
   private boolean yields() {
     return yieldsToReplay || yieldsToHistory;
   }
@@ -317,7 +328,8 @@ final class Refill {
         continue;
       }
       Question question = fresh.computeIfAbsent(holder, this::newQuestion);
-      if (question.gaps.size() < MAX_GAPS) {
+      // An answer is shared among its gaps, so the own log gets one to itself.
+      if (question.gaps.size() < MAX_GAPS && !question.searches.contains(own)) {
         search.asked();
         question.searches.add(search);
         question.gaps.addAll(gaps);

@@ -11,7 +11,9 @@ import java.util.TreeMap;
  * a round trip, and says how long they will take. A late answer counts too, since it shows best
  * what the link can do.
  *
- * <p>It goes by the best rate of the last seconds, so liars cannot lower it by answering slowly.
+ * <p>It goes by the best rate of the last seconds, so liars cannot lower it by answering slowly. An
+ * answer also waits for CPU at both ends, which would pass for a thin link. So the rate is at least
+ * half of that at which all frames have just come.
  */
 public final class AnswerWindow {
   private static final long TARGET_MILLIS = 500;
@@ -31,8 +33,9 @@ public final class AnswerWindow {
   /**
    * @param receivedBytes of all large answers until then
    * @param untilMillis an answer that has not come by then takes no more room
+   * @param leastBytes the answer is taken to have so many, however small the others are
    */
-  private record Asked(long atMillis, long receivedBytes, long untilMillis) {}
+  private record Asked(long atMillis, long receivedBytes, long untilMillis, int leastBytes) {}
 
   private record Rate(long atMillis, double bytesPerMilli) {}
 
@@ -51,14 +54,30 @@ public final class AnswerWindow {
   private long lastAskedMillis;
   private long roundTripMillis;
 
+  // The bytes of all frames since that uptime, and their rate in the span before.
+  private long frameBytes;
+  private long framesFromMillis;
+  private double frameRate;
+
   AnswerWindow(Clock clock) {
     this.clock = clock;
+    framesFromMillis = clock.uptimeMillis();
+  }
+
+  /** A frame of any kind has come over the link. */
+  void received(int bytes) {
+    frameBytes += bytes;
   }
 
   /** {@code transitMillis} is how long a small message takes over an idle link, one way. */
   public void tick(long transitMillis) {
     roundTripMillis = 2 * transitMillis;
     long nowMillis = clock.uptimeMillis();
+    if (nowMillis - framesFromMillis >= 2 * TARGET_MILLIS) {
+      frameRate = (double) frameBytes / (nowMillis - framesFromMillis);
+      frameBytes = 0;
+      framesFromMillis = nowMillis;
+    }
     open.values().removeIf(it -> it.atMillis < nowMillis - REMEMBERED_MILLIS);
     rates.removeIf(it -> it.atMillis < nowMillis - REMEMBERED_MILLIS);
     if (lastAskedMillis < nowMillis - Timing.PROMISE_MILLIS) {
@@ -70,11 +89,14 @@ public final class AnswerWindow {
    * Returns how much longer to wait: twice what the link needs for this and the earlier answers.
    */
   public long asked(int peer, long id) {
+    return asked(peer, id, 0);
+  }
+
+  private long asked(int peer, long id, int leastBytes) {
     long nowMillis = clock.uptimeMillis();
+    long dueBytes = inFlightBytes(0) + Math.max(leastBytes, likelyBytes);
     long busyMillis =
-        isWide()
-            ? 0
-            : Math.min(Timing.PROMISE_MILLIS, Math.round(2 * inFlightBytes(1) / bestRate()));
+        isWide() ? 0 : Math.min(Timing.PROMISE_MILLIS, Math.round(2 * dueBytes / bestRate()));
     lastAskedMillis = nowMillis;
     if (open.size() == MOST_REMEMBERED) {
       open.values().removeIf(it -> it.untilMillis <= nowMillis);
@@ -82,7 +104,7 @@ public final class AnswerWindow {
     if (open.size() < MOST_REMEMBERED) {
       open.put(
           new Question(peer, id),
-          new Asked(nowMillis, receivedBytes, nowMillis + TARGET_MILLIS + busyMillis));
+          new Asked(nowMillis, receivedBytes, nowMillis + TARGET_MILLIS + busyMillis, leastBytes));
     }
     return busyMillis;
   }
@@ -119,7 +141,12 @@ public final class AnswerWindow {
 
   /** As {@link #asked}, but on a guess it gives a silent peer no more time. */
   public long askedUrgently(int peer, long id) {
-    long busyMillis = asked(peer, id);
+    return askedUrgently(peer, id, 0);
+  }
+
+  /** The same for an answer that is expected to have so many bytes at least. */
+  public long askedUrgently(int peer, long id, int leastBytes) {
+    long busyMillis = asked(peer, id, leastBytes);
     return isMeasured() ? busyMillis : 0;
   }
 
@@ -128,7 +155,8 @@ public final class AnswerWindow {
     return isWide() ? MOST_BYTES : Math.clamp(2L * likelyBytes, LARGE_BYTES, bytes());
   }
 
-  private int bytes() {
+  /** What all open answers together may have. */
+  public int bytes() {
     return Math.clamp(
         Math.round(bestRate() * (TARGET_MILLIS + roundTripMillis)), LEAST_BYTES, MOST_BYTES);
   }
@@ -138,12 +166,17 @@ public final class AnswerWindow {
   }
 
   private double bestRate() {
-    return rates.isEmpty() ? (double) LEAST_BYTES / TARGET_MILLIS : rates.getFirst().bytesPerMilli;
+    return Math.max(
+        frameRate / 2,
+        rates.isEmpty() ? (double) LEAST_BYTES / TARGET_MILLIS : rates.getFirst().bytesPerMilli);
   }
 
   private long inFlightBytes(long moreQuestions) {
     long nowMillis = clock.uptimeMillis();
-    long questions = open.values().stream().filter(it -> it.untilMillis > nowMillis).count();
-    return (questions + moreQuestions) * likelyBytes;
+    return moreQuestions * likelyBytes
+        + open.values().stream()
+            .filter(it -> it.untilMillis > nowMillis)
+            .mapToLong(it -> Math.max(it.leastBytes, likelyBytes))
+            .sum();
   }
 }

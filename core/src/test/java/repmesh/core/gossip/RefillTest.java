@@ -41,6 +41,22 @@ class RefillTest {
         .isGreaterThan(pages.getFirst().stampMillis());
   }
 
+  /** It is not fresh without its own sensor's verdicts, and needs no others for that. */
+  @Test
+  void aWipedNodeGetsItsOwnLogLongBeforeTheRest() {
+    var mesh = GossipMesh.running(32, 1);
+    List<Page> pages = mesh.write(20_000, ALL, 1_000);
+    List<Page> own = pages.stream().filter(page -> page.reporter() == 5).toList();
+    mesh.run(FORGOTTEN_MILLIS);
+    GossipNode node = mesh.node(5);
+    node.restartWiped();
+
+    mesh.await(20_000, () -> node.hasHeard(own));
+
+    assertThat(pages.stream().filter(page -> node.hasHeard(List.of(page))).count())
+        .isLessThan(pages.size() / 2);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 16, 48})
   void bothSidesOfACutCatchUp(int seats) {

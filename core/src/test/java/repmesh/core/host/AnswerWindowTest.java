@@ -49,6 +49,25 @@ class AnswerWindowTest {
     assertThat(window.hasRoom(0)).isTrue();
   }
 
+  @Test
+  void answersThatWaitedForCpuDoNotNarrowALinkThatBringsMuchElse() {
+    window.received(2_000_000);
+    answer(1, 32_000, 1_000);
+
+    assertThat(window.bytes()).isEqualTo(500_000);
+  }
+
+  @Test
+  void anAnswerThatIsExpectedToBeLargeKeepsItsRoomAndItsTimeAmongSmallOnes() {
+    answer(1, 100_000, 500);
+    for (int i = 0; i < 10; i++) {
+      answer(1, 100, 50);
+    }
+
+    assertThat(window.askedUrgently(1, 2, window.bytes() + 1)).isBetween(990L, 1_010L);
+    assertThat(window.hasRoom(0)).isFalse();
+  }
+
   private void answer(int peer, int bytes, long afterMillis) {
     window.asked(peer, 1);
     nowMillis += afterMillis;

@@ -48,6 +48,7 @@ final class MarkCatchUp {
   private final Signatures signatures;
   private final Membership membership;
   private final Finality finality;
+  private final Sources sources;
   private final PageSearches searches;
   private final MarkPolls polls;
   private final FinalHeadPolls finalHeads;
@@ -66,6 +67,7 @@ final class MarkCatchUp {
       Signatures signatures,
       Membership membership,
       Finality finality,
+      Sources sources,
       PageSearches searches,
       MarkPolls polls,
       RandomGenerator random) {
@@ -74,6 +76,7 @@ final class MarkCatchUp {
     this.signatures = signatures;
     this.membership = membership;
     this.finality = finality;
+    this.sources = sources;
     this.searches = searches;
     this.polls = polls;
     finalHeads = new FinalHeadPolls(polls, random);
@@ -112,7 +115,12 @@ final class MarkCatchUp {
     boolean isUrgent = patienceMillis < Timing.PROMISE_MILLIS;
     Stall stall = stall(log);
     long stalledMillis = clock.uptimeMillis() - stall.sinceMillis;
-    boolean mayPoll = stalledMillis >= patienceMillis && polls.hasBudget();
+    // A mark beyond the pages that this seat has heard holds its ceiling times back.
+    long next = stall.mark.number() + 1;
+    boolean mayPoll =
+        stalledMillis >= patienceMillis
+            && polls.hasBudget()
+            && (isNamedByAClosing(log) || !sources.awaitsRefill(log, next, next, stalledMillis));
     if (running.size() < (isUrgent ? MAX_RUNNING : MAX_RUNNING / 2)
         && stalledMillis >= Timing.TICK_MILLIS
         && stall.backoff.isDue(clock.uptimeMillis())

@@ -88,6 +88,7 @@ final class Repair {
   private final Membership membership;
   private final PageStore pages;
   private final Finality finality;
+  private final Sources sources;
   private final PageSearches searches;
 
   /** For each log, a page that the mesh has shown it to have. */
@@ -125,6 +126,7 @@ final class Repair {
       Membership membership,
       PageStore pages,
       Finality finality,
+      Sources sources,
       PageSearches searches,
       IntToLongFunction extent,
       IntToLongFunction missedEnd,
@@ -138,6 +140,7 @@ final class Repair {
     this.membership = membership;
     this.pages = pages;
     this.finality = finality;
+    this.sources = sources;
     this.searches = searches;
     this.extent = extent;
     this.missedEnd = missedEnd;
@@ -371,7 +374,15 @@ final class Repair {
     }
 
     boolean isDue() {
-      return pass == null && backoff.isDue(clock.uptimeMillis());
+      return pass == null && backoff.isDue(clock.uptimeMillis()) && !awaitsRefill();
+    }
+
+    /** The refill brings a node back in touch, and some of its pages are stored too. */
+    private boolean awaitsRefill() {
+      long waitedMillis = clock.uptimeMillis() - Math.max(passMillis, wholeMillis);
+      return log != self
+          && sources.refillsManyLogs()
+          && sources.awaitsRefill(log, owedFrom, finality.mark(log).number(), waitedMillis);
     }
 
     void beginPass() {

@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Peers;
+import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.log.Heartbeat;
 import repmesh.core.membership.Membership;
@@ -24,6 +25,8 @@ import repmesh.core.time.MeshClock;
 
 /** Whom to ask about a log. */
 final class Sources {
+  /** Half of the time within which lost copies are repaired. */
+  private static final long MOST_REFILL_MILLIS = 3 * Timing.PROMISE_MILLIS;
 
   private final int self;
   private final Peers peers;
@@ -53,6 +56,19 @@ final class Sources {
    */
   boolean mayBeCongested() {
     return gossip.congestedGapMillis() > 0 || !clock.isKnown();
+  }
+
+  /**
+   * Whether upkeep that has waited so long should leave those pages to the refill, which would
+   * fetch them too. A thief can drag the refill of its log out, so the wait has an end.
+   */
+  boolean awaitsRefill(int log, long first, long last, long waitedMillis) {
+    return waitedMillis < MOST_REFILL_MILLIS && gossip.isRefilling(log, first, last);
+  }
+
+  /** See {@link Gossip#refillsManyLogs}. */
+  boolean refillsManyLogs() {
+    return gossip.refillsManyLogs();
   }
 
   /** Whether answers would be read too late for a poll. */

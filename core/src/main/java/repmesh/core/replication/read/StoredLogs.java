@@ -140,7 +140,14 @@ public final class StoredLogs {
             self, machine, pages, finality, replication, searches, expiry, polls, isGenuine);
     catchUp =
         new MarkCatchUp(
-            machine.clock(), signatures, membership, finality, searches, polls, machine.random());
+            machine.clock(),
+            signatures,
+            membership,
+            finality,
+            sources,
+            searches,
+            polls,
+            machine.random());
     missedEnds = new MissedEnds(clock, gossip, finality, polls);
     splitLogs = new SplitLogs(machine.clock(), membership, finality, polls);
     heardPages = new HeardPages(machine, pages, finality);
@@ -152,6 +159,7 @@ public final class StoredLogs {
             membership,
             pages,
             finality,
+            sources,
             searches,
             this::knownPages,
             missedEnds::of,

@@ -7,15 +7,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.replication.Outcome;
 import repmesh.core.replication.read.Reading;
+import repmesh.core.roster.Rules;
 import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
+import repmesh.lab.sim.world.Physics;
 import repmesh.lab.sim.world.SimulatedMachine;
 
 /** Every seat goes on posting through a cut, in which one side or both can acknowledge nothing. */
@@ -23,7 +27,7 @@ class BlocksInACutTest {
   private static final int MINUTE_ROUNDS = 30;
   private static final long ROUND_MILLIS = 2_000;
 
-  private final ScriptedMesh mesh = ScriptedMesh.of(12);
+  private ScriptedMesh mesh = ScriptedMesh.of(12);
   private int entriesPerPost = 1;
   private int rounds;
   private final long[] busyUntilMillis = new long[24];
@@ -55,8 +59,11 @@ class BlocksInACutTest {
     assertThatAllIsLoggedOnce(mesh.seat(11));
   }
 
-  @Test
-  void aBacklogThatTakesLongToFetchLeavesTheLargerSideFresh() {
+  /** With the later seeds, a seat's marks used to run ahead of its refill. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 5, 11})
+  void aBacklogThatTakesLongToFetchLeavesTheLargerSideFresh(long seed) {
+    mesh = ScriptedMesh.of(12, 4, Rules.DEFAULT, Physics.TYPICAL, seed);
     mesh.start(mesh.members());
     entriesPerPost = 300;
     List<SimulatedMachine> island = mesh.seats(0, 4);
