@@ -40,6 +40,7 @@ final class Backlog {
    * Once in each tick.
    *
    * @param newsWaits see {@link RelayLinks}
+   * @param skipsAhead it then takes one item of a log in as long a time as that is late
    * @param stretchMillis see {@link PagePace#stretchMillis}
    * @param heard the stamp up to which a wide majority of the logs has been heard
    * @param relayed grows while the relay brings a wide majority of the logs
@@ -47,6 +48,7 @@ final class Backlog {
   void review(
       long backlogMillis,
       boolean newsWaits,
+      boolean skipsAhead,
       long stretchMillis,
       long nowMillis,
       LongSupplier heard,
@@ -59,9 +61,11 @@ final class Backlog {
     overdueMillis = newsWaits ? heardMillis - MOST_TRAIL_MILLIS : nowMillis - Timing.SPREAD_MILLIS;
     long readMillis = heardMillis + Timing.HEARTBEAT_MILLIS + stretchMillis;
     long stepMillis = readMillis < nowMillis ? Timing.TICK_MILLIS : -Timing.TICK_MILLIS;
+    long stillMillis =
+        Math.clamp(skipsAhead ? lagMillis : 0, Timing.SPREAD_MILLIS, Timing.PROMISE_MILLIS);
     graceMillis =
         waits
-                && relayAdvances(relayed.getAsLong())
+                && relayAdvances(relayed.getAsLong(), stillMillis)
                 && (newsWaits || !isRelayLate(nowMillis - stretchMillis))
             ? Math.clamp(graceMillis + stepMillis, 0, Timing.PROMISE_MILLIS)
             : 0;
@@ -117,9 +121,9 @@ final class Backlog {
     return nowMillis - Math.max(relayProgress, beganMillis) > HeardLogs.SILENT_MILLIS;
   }
 
-  private boolean relayAdvances(long progress) {
+  private boolean relayAdvances(long progress, long mostStillMillis) {
     withoutRelayMillis = progress > relayProgress ? 0 : withoutRelayMillis + Timing.TICK_MILLIS;
     relayProgress = progress;
-    return withoutRelayMillis < Timing.SPREAD_MILLIS;
+    return withoutRelayMillis < mostStillMillis;
   }
 }
