@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.Allowlist;
+import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.detect.Detectors;
@@ -50,6 +51,23 @@ public final class SensorPipeline {
   private long confirmations;
   private volatile boolean isStopping;
 
+  private final class KnownLifts implements Outlet.Lifts {
+    @Override
+    public boolean voids(Prefix prefix, Category category, long madeMillis) {
+      return detectors.isLifted(prefix, category, madeMillis);
+    }
+
+    @Override
+    public boolean areAllKnown() {
+      return policySource == null || policySource.hasEveryLift();
+    }
+
+    @Override
+    public void withheld(Prefix prefix, Category category) {
+      detectors.withhold(prefix, category);
+    }
+  }
+
   /** {@code notes} takes lines for the operator. */
   public SensorPipeline(Networks networks, Outlet outlet, Consumer<String> notes) {
     this.outlet = outlet;
@@ -58,7 +76,7 @@ public final class SensorPipeline {
     this.notes = notes;
     detectors.tellOverflows(new Caveats(notes));
     detectors.recall(outlet.keepToldTimes(detectors::toldTimes));
-    outlet.heed(detectors::isLifted);
+    outlet.heed(new KnownLifts());
   }
 
   /** For a sensor that is to run for good, and so should be missed when it stops. */

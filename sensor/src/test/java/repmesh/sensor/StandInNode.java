@@ -25,6 +25,7 @@ public final class StandInNode implements AutoCloseable {
   private volatile int policyStatus = 200;
   private volatile boolean isStale;
   private volatile String lifts = "";
+  private volatile String times = "";
   private volatile String clears = "";
   private volatile String onlyBody = "";
   private volatile List<String> allowed = List.of();
@@ -64,6 +65,11 @@ public final class StandInNode implements AutoCloseable {
 
   public void clear(String prefix, Instant date) {
     clears = "{\"prefix\":\"%s\",\"time\":\"%s\"}".formatted(prefix, date);
+  }
+
+  /** The mesh's time, and up to when the node has the policy. */
+  public void setTimes(Instant now, Instant complete) {
+    times = ",\"mesh_time\":\"%s\",\"complete_until\":\"%s\"".formatted(now, complete);
   }
 
   public void setStale(boolean next) {
@@ -129,6 +135,6 @@ public final class StandInNode implements AutoCloseable {
             Collectors.joining(
                 ",",
                 "{\"tag\":\"\",\"clears_position\":\"" + clears.length() + "\",\"entries\":[",
-                "],\"interventions\":[" + lifts + "],\"stale\":" + isStale + "}"));
+                "],\"interventions\":[" + lifts + "],\"stale\":" + isStale + times + "}"));
   }
 }

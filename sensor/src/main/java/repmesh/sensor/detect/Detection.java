@@ -12,11 +12,17 @@ import repmesh.core.table.Salted;
  * An entry that the sensor's own evidence bears out, as of a record's time.
  *
  * @param endedMillis when that record's traffic ended
+ * @param neededMillis the same of the oldest record that it counts
  */
 public record Detection(
-    Entry entry, Strength strength, long atMillis, long endedMillis, @Nullable Cause cause) {
+    Entry entry,
+    Strength strength,
+    long atMillis,
+    long endedMillis,
+    long neededMillis,
+    @Nullable Cause cause) {
   public Detection(Entry entry, Strength strength, long atMillis) {
-    this(entry, strength, atMillis, atMillis, null);
+    this(entry, strength, atMillis, atMillis, atMillis, null);
   }
 
   /** When a finding is reported. */
@@ -40,6 +46,10 @@ public record Detection(
   static Detection attack(
       Prefix prefix, Category category, int confidence, Strength strength, long atMillis) {
     return new Detection(new Entry(Kind.ATTACK, prefix, category, confidence), strength, atMillis);
+  }
+
+  Detection countingFrom(long millis) {
+    return new Detection(entry, strength, atMillis, endedMillis, millis, cause);
   }
 
   Subject subject() {

@@ -101,8 +101,13 @@ public final class Detectors {
    * Whether an accusation that was made then, and still waits, rests on traffic from before a lift.
    */
   public boolean isLifted(Prefix prefix, Category category, long madeMillis) {
-    long endedMillis = told.endedMillis(new Subject(Kind.ATTACK, prefix, category));
-    return Math.min(madeMillis, endedMillis) < ends.liftedMillis(prefix);
+    long neededMillis = told.neededMillis(new Subject(Kind.ATTACK, prefix, category));
+    return Math.min(madeMillis, neededMillis) < ends.liftedMillis(prefix);
+  }
+
+  /** The node is not given that accusation for now, so the next is news. */
+  public void withhold(Prefix prefix, Category category) {
+    told.withhold(new Subject(Kind.ATTACK, prefix, category));
   }
 
   /** Names the key of the node, or is empty. Under a new one, each attack that goes on is news. */
@@ -265,7 +270,7 @@ public final class Detectors {
   private boolean stillCounts(Detection trace) {
     Prefix suspect = trace.entry().prefix();
     return !ends.isBlocked(suspect)
-        && trace.endedMillis() >= ends.evidenceSinceMillis(suspect)
+        && trace.neededMillis() >= ends.evidenceSinceMillis(suspect)
         && (trace.strength() == Strength.TRACE || !used.has(suspect, trace.atMillis()));
   }
 
@@ -404,11 +409,18 @@ public final class Detectors {
         causes != null && current instanceof Alert && line != null
             ? line.substring(0, Math.min(line.length(), MAX_CAUSE_CHARS))
             : null;
+    long endedMillis = endedMillis(finding);
+    // Tries are kept by whole seconds, but none from before a lift that was known has counted.
+    long neededMillis =
+        Math.max(
+            finding.neededMillis() - (finding.atMillis() - endedMillis),
+            ends.evidenceSinceMillis(finding.entry().prefix()));
     return new Detection(
         finding.entry(),
         finding.strength(),
         finding.atMillis(),
-        endedMillis(finding),
+        endedMillis,
+        neededMillis,
         causes == null || current == null ? null : new Cause(current, lineNumber, text));
   }
 

@@ -15,6 +15,8 @@ import repmesh.core.log.entry.Prefix;
  * <p>The node dates the policy's lifts and the certified clears, whenever they are read. The events
  * tell of every other end of a block.
  *
+ * <p>All is kept in the mesh's time, since this machine's clock may be stepped.
+ *
  * <p>An event names only the new state, so the blocked prefixes are kept, by their hashes.
  */
 public final class EndedBlocks {
@@ -49,6 +51,9 @@ public final class EndedBlocks {
   private final Ends ofLifts = new Ends();
   private long allLiftedMillis = NEVER;
 
+  /** How far our clock, like those that date the records, is ahead of the mesh's time. */
+  private long aheadMillis;
+
   /** The oldest first, for as long as a record from before one could count. */
   private static final class Ends {
     final Long2LongLinkedOpenHashMap millis = new Long2LongLinkedOpenHashMap();
@@ -64,6 +69,15 @@ public final class EndedBlocks {
         millis.removeFirstLong();
       }
     }
+  }
+
+  /**
+   * The mesh had that time between two readings of our clock. Dates move only as far as the two are
+   * shown to differ.
+   */
+  public synchronized void heardTime(long meshMillis, long askedMillis, long answeredMillis) {
+    aheadMillis =
+        Math.min(Math.max(aheadMillis, askedMillis - meshMillis), answeredMillis - meshMillis);
   }
 
   /** The node says that the prefix is at that level now. */
@@ -96,7 +110,7 @@ public final class EndedBlocks {
     }
   }
 
-  /** A lift of the policy names the prefix, or a quorum has cleared it. */
+  /** A lift of the policy names the prefix, or a quorum has cleared it. By the mesh's time. */
   public synchronized void lifted(Prefix prefix, long atMillis) {
     ofLifts.add(prefix.hash(SALT), atMillis);
   }
@@ -115,20 +129,24 @@ public final class EndedBlocks {
    * restarted.
    */
   synchronized long liftedMillis(Prefix prefix) {
-    return Math.max(allLiftedMillis, ofLifts.millis.get(prefix.hash(SALT)));
+    return ours(Math.max(allLiftedMillis, ofLifts.millis.get(prefix.hash(SALT))));
   }
 
   /** Traffic that ended earlier is no evidence against the prefix. */
   synchronized long evidenceSinceMillis(Prefix prefix) {
-    return Math.max(liftedMillis(prefix), ofBlocks.millis.get(prefix.hash(SALT)));
+    return Math.max(liftedMillis(prefix), ours(ofBlocks.millis.get(prefix.hash(SALT))));
   }
 
   /** Older verdicts on the prefix may no longer count. */
   synchronized long toldSinceMillis(Prefix prefix) {
-    return Math.max(evidenceSinceMillis(prefix), ofEarlyBlocks.millis.get(prefix.hash(SALT)));
+    return Math.max(evidenceSinceMillis(prefix), ours(ofEarlyBlocks.millis.get(prefix.hash(SALT))));
   }
 
   private void end(long hash, int rank, long nowMillis) {
-    (rank == Level.EARLY.rank ? ofEarlyBlocks : ofBlocks).add(hash, nowMillis);
+    (rank == Level.EARLY.rank ? ofEarlyBlocks : ofBlocks).add(hash, nowMillis - aheadMillis);
+  }
+
+  private long ours(long meshMillis) {
+    return meshMillis == NEVER ? NEVER : meshMillis + aheadMillis;
   }
 }

@@ -33,6 +33,7 @@ record FloodKey(Prefix suspect, int target) implements Salted {
   }
 
   Detection alarm(long atMillis) {
-    return Detection.attack(suspect, Category.DDOS, CONFIDENCE, Strength.ALARM, atMillis);
+    return Detection.attack(suspect, Category.DDOS, CONFIDENCE, Strength.ALARM, atMillis)
+        .countingFrom(atMillis - WINDOW_MILLIS);
   }
 }

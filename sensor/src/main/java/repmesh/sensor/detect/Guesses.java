@@ -77,6 +77,7 @@ final class Guesses {
     int count = tries.countAt(flow.atMillis());
     Strength strength = count >= ALARM_GUESSES ? Strength.ALARM : whenWeak;
     return Detection.attack(
-        suspect, Category.BRUTEFORCE, count * CONFIDENCE_PER_GUESS, strength, flow.atMillis());
+            suspect, Category.BRUTEFORCE, count * CONFIDENCE_PER_GUESS, strength, flow.atMillis())
+        .countingFrom(tries.oldestMillisAt(flow.atMillis()));
   }
 }

@@ -34,8 +34,15 @@ final class RecentReports {
 
   /**
    * {@code earlierMillis} is when an earlier run said it. That can only bring a renewal forward.
+   * {@code neededMillis} is that of the finding that was told, and {@code lastNeededMillis} that of
+   * the newest, which bears the same verdict out.
    */
-  private record Said(int confidence, long atMillis, long endedMillis, long earlierMillis) {}
+  private record Said(
+      int confidence,
+      long atMillis,
+      long neededMillis,
+      long lastNeededMillis,
+      long earlierMillis) {}
 
   private final SequencedMap<Subject, Said> said = new SaltedMap<>(SALT);
 
@@ -72,7 +79,7 @@ final class RecentReports {
             && liesBetween(before.atMillis(), reporter.getValue(), finding.atMillis()))
         || (finding.entry().kind() == Kind.ATTACK
             && liesBetween(
-                before.endedMillis(),
+                before.neededMillis(),
                 ends.toldSinceMillis(finding.entry().prefix()),
                 finding.endedMillis()))
         // A record that is merely late is not as old as this, so a clock has been set back.
@@ -83,10 +90,16 @@ final class RecentReports {
     return beforeMillis < millis && millis <= afterMillis;
   }
 
-  /** When the traffic ended that was last told of, or the end of time if that is not known. */
-  long endedMillis(Subject subject) {
+  /** Traffic from then on bears out what was told, or the end of time if that is not known. */
+  long neededMillis(Subject subject) {
     Said last = said.get(subject);
-    return last == null ? Long.MAX_VALUE : last.endedMillis();
+    return last == null ? Long.MAX_VALUE : last.lastNeededMillis();
+  }
+
+  void withhold(Subject subject) {
+    said.computeIfPresent(
+        subject,
+        (_, it) -> new Said(UNKNOWN, it.atMillis, it.neededMillis, it.lastNeededMillis, NEVER));
   }
 
   boolean knows(Subject subject) {
@@ -115,12 +128,19 @@ final class RecentReports {
 
   /** Notes the finding if it is news, and says whether it was. */
   boolean tell(Detection finding) {
+    long neededMillis = finding.neededMillis();
     if (!isNews(finding)) {
+      said.computeIfPresent(
+          finding.subject(),
+          (_, it) ->
+              new Said(
+                  it.confidence, it.atMillis, it.neededMillis, neededMillis, it.earlierMillis));
       return false;
     }
     put(
         finding.subject(),
-        new Said(finding.entry().confidence(), finding.atMillis(), finding.endedMillis(), NEVER));
+        new Said(
+            finding.entry().confidence(), finding.atMillis(), neededMillis, neededMillis, NEVER));
     return true;
   }
 
@@ -150,7 +170,8 @@ final class RecentReports {
         new Said(
             confidence,
             Math.min(atMillis, finding.atMillis()),
-            Math.min(atMillis, finding.endedMillis()),
+            Math.min(atMillis, finding.neededMillis()),
+            finding.neededMillis(),
             earlierMillis));
   }
 
@@ -184,7 +205,10 @@ final class RecentReports {
           Subject subject = subject(time.getKey());
           if (subject != null) {
             hasRecalled = true;
-            put(subject, new Said(UNKNOWN, time.getValue(), time.getValue(), time.getValue()));
+            put(
+                subject,
+                new Said(
+                    UNKNOWN, time.getValue(), time.getValue(), time.getValue(), time.getValue()));
           } else if (time.getKey().startsWith(OPTIONS)) {
             options = Map.Entry.copyOf(time);
           } else if (time.getKey().startsWith(REPORTER)) {

@@ -90,6 +90,10 @@ final class ScanEvidence extends Recent.Reusable {
     return lead > leadersSuccesses ? Math.min(count, (int) lead) : 0;
   }
 
+  long oldestMillisAt(long atMillis) {
+    return tries.oldestMillisAt(atMillis);
+  }
+
   /**
    * A scan of high ports keeps to a host or to a port. A peer-to-peer client, whose peers have
    * left, tries another port at each host.

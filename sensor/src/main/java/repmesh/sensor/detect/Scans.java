@@ -182,6 +182,7 @@ final class Scans {
     }
     Strength strength = count >= TRIES ? Strength.ALARM : Strength.SPOOFABLE_TRACE;
     return Detection.attack(
-        suspect, Category.SCAN, CONFIDENCE * count / TRIES, strength, flow.atMillis());
+            suspect, Category.SCAN, CONFIDENCE * count / TRIES, strength, flow.atMillis())
+        .countingFrom(evidence.oldestMillisAt(flow.atMillis()));
   }
 }

@@ -62,6 +62,17 @@ final class Tries extends Recent.Reusable {
     return count;
   }
 
+  /** The start of the second of the oldest of those. */
+  long oldestMillisAt(long atMillis) {
+    int second = second(atMillis);
+    int mostAge = 0;
+    for (int i = 0; i < size; i++) {
+      int age = second - (int) (slots[i] >> 32);
+      mostAge = age <= WINDOW_MILLIS / 1000 ? Math.max(mostAge, age) : mostAge;
+    }
+    return (atMillis / 1000 - mostAge) * 1000;
+  }
+
   /** Seconds wrap around, and their differences do not mind. */
   private long distance(int slot, int second) {
     int difference = (int) (slots[slot] >> 32) - second;

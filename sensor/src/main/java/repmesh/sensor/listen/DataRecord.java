@@ -215,7 +215,7 @@ final class DataRecord {
             point(),
             mayWrap,
             outerBytes > 0 ? Wrapping.TUNNEL : Wrapping.NONE);
-    return get(Element.PACKETS) > 0 && get(Element.OUT_PACKETS) > 0
+    return get(Element.PACKETS) > 0
         ? MergedFlags.apply(flow, get(Element.OUT_PACKETS), get(Element.OUT_BYTES))
         : flow;
   }

@@ -2,10 +2,12 @@ package repmesh.sensor.listen;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +96,11 @@ final class ExporterRuns {
 
     final Deque<Gap> gaps = new ArrayDeque<>();
 
+    /** Of its last datagrams, in no order. */
+    final int[] lastNumbers = new int[MOST_IN_DOUBT];
+
+    int taken;
+
     /** How many datagrams have come while a gap was in doubt. */
     int inDoubt;
 
@@ -107,6 +114,7 @@ final class ExporterRuns {
       last = first;
       this.run = run;
       next = first.number;
+      Arrays.fill(lastNumbers, next);
     }
 
     /** The lower, the better. Many exporters count otherwise than they should, but all upwards. */
@@ -132,6 +140,7 @@ final class ExporterRuns {
 
     void advanceTo(Header header, long turn) {
       lastTurn = turn;
+      lastNumbers[Math.floorMod(taken++, lastNumbers.length)] = header.number;
       if (header.number != next) {
         hasGuessed = true;
         gaps.addFirst(new Gap(next, header.number));
@@ -150,8 +159,9 @@ final class ExporterRuns {
           : header.uptimeMillis - last.uptimeMillis;
     }
 
-    @Nullable Gap gapAround(Header header) {
-      if (!hasTemplates
+    /** Late templates are taken only if they replace none that came after them. */
+    @Nullable Gap gapAround(Header header, boolean bringsTemplates) {
+      if (!(hasTemplates || bringsTemplates)
           || header.number == 0
           || last.number - header.number > MOST_OVERTAKING
           || !hasClockOf(header)) {
@@ -159,6 +169,7 @@ final class ExporterRuns {
       }
       return gaps.stream()
           .filter(it -> header.number - it.start >= 0 && it.end - header.number > 0)
+          .filter(it -> !(bringsTemplates && it.hasTemplatesAfter))
           .findFirst()
           .orElse(null);
     }
@@ -171,6 +182,12 @@ final class ExporterRuns {
     boolean mayHaveTakenFrom(Header header) {
       int lead = last.number - header.number;
       return hasGuessed && lead > 0 && lead <= MOST_LOSS && hasClockOf(header);
+    }
+
+    /** IPFIX counts no templates, so these have the number of the datagram that follows them. */
+    boolean wasOvertaken(Header templates) {
+      return templates.uptimeMillis == null
+          && IntStream.of(lastNumbers).anyMatch(it -> it == templates.number);
     }
 
     /** Whether both were sending at one time. Otherwise the other may have been this one's past. */
@@ -212,15 +229,18 @@ final class ExporterRuns {
     List<Sequence> known =
         Objects.requireNonNullElseGet(sequences.get(header.sender), ArrayList::new);
     for (Sequence each : known) {
-      if (each.isInDoubt() && (hasTemplates || each.inDoubt++ > MOST_IN_DOUBT)) {
+      if (each.isInDoubt()
+          && ((hasTemplates && each.gapAround(header, true) == null)
+              || each.inDoubt++ > MOST_IN_DOUBT)) {
         voidRun(each);
       }
     }
     Sequence found = bestFit(known, header);
     if (found == null) {
       for (Sequence overtaker : known) {
-        Gap gap = hasTemplates ? null : overtaker.gapAround(header);
+        Gap gap = overtaker.gapAround(header, hasTemplates);
         if (gap != null) {
+          overtaker.hasTemplates = true;
           current = overtaker;
           lateIn = gap;
           gap.isInDoubt = !gap.isOwn;
@@ -228,7 +248,9 @@ final class ExporterRuns {
           return header.sender.inRun(runOf(overtaker, header, known));
         }
       }
-      known.stream().filter(it -> it.mayHaveTakenFrom(header)).forEach(this::voidRun);
+      known.stream()
+          .filter(it -> it.mayHaveTakenFrom(header) && !(hasTemplates && it.wasOvertaken(header)))
+          .forEach(this::voidRun);
       found = begin(header, known);
     } else {
       voidIfAmbiguous(found, known, header);

@@ -8,7 +8,8 @@ import static repmesh.sensor.read.Packets.SYN;
 
 /**
  * nProbe counts the answers in elements 23 and 24, and then has the flags of both directions in
- * element 6. Routers count the same packets there, on their way out.
+ * element 6. Routers count the same packets there, on their way out. With no such count, only one
+ * packet that is both a SYN and a reset shows it.
  */
 public final class MergedFlags {
   private MergedFlags() {}
@@ -21,8 +22,8 @@ public final class MergedFlags {
     }
     boolean isOnePacket = record.packets() == 1;
     boolean hasAnswers =
-        outPackets != record.packets()
-            || (outBytes > 0 && outBytes != record.bytes())
+        (outPackets > 0 && outPackets != record.packets())
+            || (outPackets > 0 && outBytes > 0 && outBytes != record.bytes())
             || (isOnePacket && (record.flags() & RST) != 0);
     // A flood's victim sends SYN-ACKs and gets resets, which merge to the same flags.
     boolean isClient =

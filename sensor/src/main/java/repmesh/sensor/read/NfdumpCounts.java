@@ -44,6 +44,11 @@ final class NfdumpCounts {
         : new Counts(packets, bytes);
   }
 
+  /** Or 0, if the row lacks it or has it rounded. */
+  static long exact(Row row, String name) {
+    return isRounded(row.textOr(name, "")) ? 0 : row.count(name);
+  }
+
   private long nearest(long count) {
     return (count + rate / 2) / rate * rate;
   }

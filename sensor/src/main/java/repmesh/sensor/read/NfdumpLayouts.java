@@ -96,6 +96,8 @@ final class NfdumpLayouts {
           Map.entry("dp", List.of("dst_port")),
           Map.entry("flg", List.of("tcp_flags")),
           Map.entry("ipkt", List.of("in_packets")),
+          Map.entry("opkt", List.of("out_packets")),
+          Map.entry("obyt", List.of("out_bytes")),
           Map.entry("ibyt", List.of("in_bytes")));
 
   private static final JsonFields JSON =

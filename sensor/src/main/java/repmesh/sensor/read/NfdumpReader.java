@@ -87,7 +87,10 @@ final class NfdumpReader implements LogReader {
     RouterRecord record =
         FirewallEvents.apply(stated, row.count("event_id"), row.count("xevent_id"));
     if (record != null) {
-      flows.read(record, out);
+      flows.read(
+          MergedFlags.apply(
+              record, NfdumpCounts.exact(row, "opkt"), NfdumpCounts.exact(row, "obyt")),
+          out);
     }
   }
 

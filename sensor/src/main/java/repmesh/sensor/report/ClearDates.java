@@ -30,17 +30,12 @@ final class ClearDates {
     this.ends = ends;
   }
 
-  /**
-   * Reads what is new, if the node has come to another position.
-   *
-   * @param aheadMillis how far our clock is ahead of the mesh's time
-   */
-  void catchUp(String newest, long aheadMillis) throws IOException, InterruptedException {
+  /** Reads what is new, if the node has come to another position. */
+  void catchUp(String newest, long meshMillis) throws IOException, InterruptedException {
     if (newest.equals(position)) {
       return;
     }
-    Instant since =
-        Instant.ofEpochMilli(System.currentTimeMillis() - aheadMillis - EndedBlocks.KEPT_MILLIS);
+    Instant since = Instant.ofEpochMilli(meshMillis - EndedBlocks.KEPT_MILLIS);
     String path = "/v1/clears?since=" + since + "&after=" + URLEncoder.encode(position, UTF_8);
     HttpResponse<String> answer = node.send(node.request(path).build());
     if (answer.statusCode() != 200) {
@@ -49,19 +44,19 @@ final class ClearDates {
     try (JsonParser in = ROWS.createParser(answer.body())) {
       for (JsonToken token = in.nextToken(); token != null; token = in.nextToken()) {
         if (token == JsonToken.START_ARRAY && "clears".equals(in.currentName())) {
-          readRows(in, aheadMillis);
+          readRows(in);
         }
       }
     }
     position = newest;
   }
 
-  private void readRows(JsonParser in, long aheadMillis) {
+  private void readRows(JsonParser in) {
     while (in.nextToken() == JsonToken.START_OBJECT) {
       JsonNode row = ROWS.readTree(in);
       ends.lifted(
           Prefix.parse(row.required("prefix").asString()),
-          Instant.parse(row.required("time").asString()).toEpochMilli() + aheadMillis);
+          Instant.parse(row.required("time").asString()).toEpochMilli());
     }
   }
 }

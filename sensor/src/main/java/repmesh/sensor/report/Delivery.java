@@ -7,6 +7,7 @@ import java.net.http.HttpResponse;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.Allowlist;
+import repmesh.core.host.Timing;
 
 /** The tries at posting one batch. */
 final class Delivery {
@@ -29,6 +30,7 @@ final class Delivery {
   final boolean isForgeable;
 
   private int status;
+  private boolean isHeardOrWithheld;
   private boolean isShortened;
   private boolean isLogged;
   private @Nullable CompletableFuture<Answer> sent;
@@ -76,6 +78,22 @@ final class Delivery {
   }
 
   /**
+   * A late batch waits while the node may lack a lift. Like one that got a 503, it holds no newer
+   * one back, and an attack that goes on reaches the node in a newer one.
+   */
+  boolean mustWait(Outlet.Lifts lifts, long nowMillis) throws IOException {
+    if (lifts.areAllKnown() || nowMillis - batch.madeMillis() <= Timing.PROMISE_MILLIS) {
+      return false;
+    }
+    if (!isHeardOrWithheld) {
+      isHeardOrWithheld = true;
+      batch.forEachAccusation(lifts::withheld);
+    }
+    status = 503;
+    return true;
+  }
+
+  /**
    * Leaves out what has been allowed or lifted since the batch was made, under the same key. A node
    * that has logged the whole batch refuses that, and is then asked for the whole again, to
    * acknowledge it.
@@ -112,6 +130,7 @@ final class Delivery {
       return null;
     }
     status = answer.status();
+    isHeardOrWithheld |= status != 0;
     long backOffMillis = Math.clamp(2 * pauseMillis, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
     pauseMillis = Math.max(backOffMillis, answer.retryAfterMillis());
     dueMillis = nowMillis + pauseMillis;

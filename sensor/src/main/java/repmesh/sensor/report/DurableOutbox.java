@@ -77,6 +77,7 @@ public final class DurableOutbox implements Outlet {
   private long timesSavedMillis;
   private long dropped;
   private boolean isFailing;
+  private boolean hasWithheld;
 
   /** With no {@code state}, nothing outlives this run. */
   public DurableOutbox(NodeApi node, @Nullable Path state, Consumer<String> notes)
@@ -332,6 +333,7 @@ public final class DurableOutbox implements Outlet {
 
   /** While others wait for the node's allowance, forgeable verdicts must not use it up. */
   private void send(long nowMillis) throws IOException {
+    hasWithheld &= !lifts.areAllKnown();
     send(false, nowMillis);
     if (deliveries.stream().noneMatch(next -> !next.isForgeable && next.isOverAllowance())) {
       send(true, nowMillis);
@@ -347,11 +349,23 @@ public final class DurableOutbox implements Outlet {
     for (Delivery delivery : deliveries) {
       if (delivery.isForgeable == forgeable
           && delivery.isDue(nowMillis)
+          && !mustWait(delivery, nowMillis)
           && underWay < (delivery.isRetry() ? MAX_UNDER_WAY / 2 : MAX_UNDER_WAY)) {
         delivery.send(node, allowed, lifts);
         underWay++;
       }
     }
+  }
+
+  private boolean mustWait(Delivery delivery, long nowMillis) throws IOException {
+    if (!delivery.mustWait(lifts, nowMillis)) {
+      return false;
+    }
+    if (!hasWithheld) {
+      notes.accept("older verdicts wait until the node is fresh, since they could undo a lift");
+    }
+    hasWithheld = true;
+    return true;
   }
 
   private boolean isSettled(Delivery delivery, long nowMillis) throws IOException {

@@ -99,6 +99,11 @@ public final class NodeFollower implements AutoCloseable {
     return policy.allowedNow();
   }
 
+  /** False while the node may lack a lift or a clear. */
+  public boolean hasEveryLift() {
+    return policy.hasEveryLift();
+  }
+
   /** When those end, if they do. */
   public Map<String, Long> allowedUntilMillis() {
     return policy.endMillis();

@@ -18,6 +18,14 @@ public interface Outlet extends Closeable {
   /** Tells which of the accusations that wait would undo a lift. */
   interface Lifts {
     boolean voids(Prefix prefix, Category category, long madeMillis);
+
+    /** While they are not, an accusation that has waited could undo one. */
+    default boolean areAllKnown() {
+      return true;
+    }
+
+    /** That accusation waits until they are, and the node has not heard it. */
+    default void withheld(Prefix prefix, Category category) {}
   }
 
   /** From now on no entry goes out that those void. */

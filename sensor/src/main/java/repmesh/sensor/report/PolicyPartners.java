@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.detect.EndedBlocks;
 import tools.jackson.core.JacksonException;
@@ -25,6 +26,9 @@ final class PolicyPartners {
   /** Four polls. A node that is paused or cut off fails no request for far longer. */
   private static final Duration CURRENT_FOR = Duration.ofSeconds(2);
 
+  /** As long as a node may take to be fresh after a pause. */
+  private static final long CATCHING_UP_MILLIS = 2 * Timing.PROMISE_MILLIS;
+
   private final NodeApi node;
   private final Consumer<List<Prefix>> changed;
   private final EndedBlocks ends;
@@ -37,6 +41,11 @@ final class PolicyPartners {
   private volatile Map<String, Long> endMillis = Map.of();
   private volatile long answeredNanos;
   private volatile boolean wasAnswered;
+  private volatile boolean hasEveryLift;
+
+  // By the mesh's time.
+  private long heardMillis;
+  private long outOfTouchMillis;
 
   PolicyPartners(NodeApi node, Consumer<List<Prefix>> changed, EndedBlocks ends) {
     this.ends = ends;
@@ -83,7 +92,8 @@ final class PolicyPartners {
     }
     try {
       JsonNode policy = JsonMapper.shared().readTree(answer.body());
-      long aheadMillis = aheadMillis(policy, askedMillis, answeredMillis);
+      long meshMillis = millisOr(policy.path("mesh_time"), answeredMillis);
+      ends.heardTime(meshMillis, askedMillis, answeredMillis);
       if (policy.has("entries")) {
         List<Prefix> networks =
             policy
@@ -101,7 +111,7 @@ final class PolicyPartners {
           networks = List.copyOf(both);
         }
         endMillis = endsIn(policy.required("entries"));
-        noteLifts(policy, aheadMillis);
+        noteLifts(policy);
         changed.accept(networks);
         allowed = networks;
         tag = policy.required("tag").asString();
@@ -110,7 +120,8 @@ final class PolicyPartners {
         tag = "";
       }
       // Before the answer counts, since verdicts then go out.
-      clears.catchUp(policy.path("clears_position").asString(""), aheadMillis);
+      clears.catchUp(policy.path("clears_position").asString(""), meshMillis);
+      noteCurrency(policy, meshMillis);
     } catch (JacksonException e) {
       throw new IOException("the node's policy is unreadable", e);
     }
@@ -120,21 +131,28 @@ final class PolicyPartners {
   }
 
   /**
-   * A lift is dated by the mesh's time, and records by clocks like ours. So a date is moved by as
-   * much as the two have been shown to differ.
+   * A node that stays stale though it is in touch is short of CPU, and must still get its verdicts.
    */
-  private static long aheadMillis(JsonNode policy, long askedMillis, long answeredMillis) {
-    if (!policy.has("mesh_time")) {
-      return 0;
-    }
-    long meshMillis = millisOf(policy.required("mesh_time"));
-    return Math.min(Math.max(meshMillis, askedMillis), answeredMillis) - meshMillis;
+  private void noteCurrency(JsonNode policy, long meshMillis) {
+    long completeMillis = millisOr(policy.path("complete_until"), 0);
+    boolean isInTouch = meshMillis - completeMillis <= Timing.PROMISE_MILLIS;
+    boolean isBack = meshMillis - heardMillis > Timing.PROMISE_MILLIS;
+    outOfTouchMillis = isInTouch && !isBack ? outOfTouchMillis : meshMillis;
+    heardMillis = meshMillis;
+    hasEveryLift =
+        !policy.path("stale").asBoolean(false)
+            || meshMillis - outOfTouchMillis > CATCHING_UP_MILLIS;
   }
 
-  private void noteLifts(JsonNode policy, long aheadMillis) {
+  /** Whether the lifts and clears of the last answer were the mesh's. */
+  boolean hasEveryLift() {
+    return hasEveryLift;
+  }
+
+  private void noteLifts(JsonNode policy) {
     for (JsonNode entry : policy.path("interventions")) {
       if (entry.required("kind").asString().equals("lift")) {
-        long atMillis = millisOf(entry.required("since")) + aheadMillis;
+        long atMillis = millisOf(entry.required("since"));
         if (entry.has("prefix")) {
           ends.lifted(Prefix.parseAnyLength(entry.required("prefix").asString()), atMillis);
         } else {
@@ -142,6 +160,10 @@ final class PolicyPartners {
         }
       }
     }
+  }
+
+  private static long millisOr(JsonNode time, long otherwise) {
+    return time.isString() ? millisOf(time) : otherwise;
   }
 
   private static long millisOf(JsonNode time) {

@@ -22,6 +22,7 @@ import repmesh.sensor.detect.Networks;
 import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Flow.Fate;
 import repmesh.sensor.read.Sampling;
+import repmesh.testing.KnownBug;
 
 /** Exporters behind a relay, flows within tunnels, and facts that have several places. */
 class RelaysAndTunnelsTest {
@@ -370,6 +371,59 @@ class RelaysAndTunnelsTest {
     assertThat(caveats).isEmpty();
   }
 
+  /** The templates are in datagram 2, and the stream has had them before or not. */
+  @ParameterizedTest
+  @CsvSource({"1 3 2 4,true", "1 3 4 2,true", "3 2 1 4,true", "3 1 2 4,true", "1 3 2 4,false"})
+  void norDoesATemplateThatIsOvertaken(String order, boolean isRepeat) {
+    String template = set(0, Exports.TEMPLATE);
+    netflow9(5_000, 90_000, 1, isRepeat ? template : syn());
+    for (String number : order.split(" ", -1)) {
+      netflow9(5_000 + Integer.parseInt(number), 90_000, 1, number.equals("2") ? template : syn());
+    }
+    for (int number = 5; number < 40; number++) {
+      assertThat(netflow9(5_000 + number, 90_000, 1, syn())).hasSize(1);
+    }
+    assertThat(caveats).isEmpty();
+  }
+
+  /** IPFIX counts no templates, so those leave no gap. Earlier a datagram was lost. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norOneOfIpfixWithOrWithoutARecord(boolean hasRecord) {
+    ipfix(5_000, PLAIN + syn());
+    ipfix(5_002, syn());
+    int next = hasRecord ? 5_004 : 5_003;
+    ipfix(next, syn());
+    ipfix(next + 1, syn());
+    ipfix(5_003, PLAIN + (hasRecord ? syn() : ""));
+    for (int number = 2; number < 40; number++) {
+      assertThat(ipfix(next + number, syn())).hasSize(1);
+    }
+    assertThat(caveats).isEmpty();
+  }
+
+  @Test
+  void aTemplateInAGapThatMayBeAnotherRoutersIsAppliedToNoRecord() {
+    ipfix(5_000, PLAIN + syn());
+    ipfix(5_100, syn());
+    ipfix(5_001, SWAPPED + syn());
+    for (int i = 1; i < 40; i++) {
+      assertThat(ipfix(5_100 + i, syn())).isEmpty();
+    }
+  }
+
+  @Test
+  @KnownBug("overtaken-templates")
+  void aLossBesideAnOvertakenDatagramCostsNoTemplates() {
+    ipfix(5_000, PLAIN + syn());
+    ipfix(5_003, syn());
+    ipfix(5_001, syn());
+    for (int number = 4; number < 40; number++) {
+      ipfix(5_000 + number, syn());
+    }
+    assertThat(ipfix(5_040, syn())).hasSize(1);
+  }
+
   @Test
   void aGapThatIsNeverClosedMayBeAnotherRoutersAndNothingIsReadMeanwhile() {
     ipfix(5_000, PLAIN + RATE);
@@ -469,6 +523,17 @@ class RelaysAndTunnelsTest {
             + ENDS
             + "%04x %04x 06 %s 00000001 %016x".formatted(from, to, flags, 44);
     assertThat(ipfix(0, set(2, "0100 000a 0018 0001 0017 0001" + FIELDS) + set(256, flow)))
+        .filteredOn(it -> it.fate() == Flow.Fate.REFUSED)
+        .hasSize(tries);
+  }
+
+  /** No packet has both a SYN and a reset. A SYN-ACK alone may be a server's. */
+  @ParameterizedTest
+  @CsvSource({"40000,23,16,1,1", "40000,443,12,1,0", "25565,9000,16,1,0", "40000,23,16,3,0"})
+  void norAreTheyWhereNoAnswersAreCounted(int from, int to, String flags, int packets, int tries) {
+    String flow =
+        ENDS + "%04x %04x 06 %s %08x %016x".formatted(from, to, flags, packets, 44 * packets);
+    assertThat(ipfix(0, PLAIN + set(256, flow)))
         .filteredOn(it -> it.fate() == Flow.Fate.REFUSED)
         .hasSize(tries);
   }

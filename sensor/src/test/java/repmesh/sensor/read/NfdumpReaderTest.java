@@ -59,6 +59,27 @@ class NfdumpReaderTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"...A.RS.,0,0", "...A..S.,3,180"})
+  void theFlagsOfNprobesAnswersAreNotTheSources(String flags, int outPackets, int outBytes) {
+    String csv =
+        """
+        ts,te,td,sa,da,sp,dp,pr,flg,fwd,stos,ipkt,ibyt,opkt,obyt
+        2023-11-14 22:13:20,2023-11-14 22:13:21,1.000,198.51.100.7,203.0.113.5,40000,23,TCP,%s,0,0,1,44,%d,%d
+        """;
+    String json =
+        """
+        {"first":"2023-11-14T22:13:20.000","last":"2023-11-14T22:13:21.000","in_packets":1,"in_bytes":44,\
+        "proto":6,"tcp_flags":"%s","out_packets":%d,"out_bytes":%d,"src_port":40000,"dst_port":23,\
+        "src4_addr":"198.51.100.7","dst4_addr":"203.0.113.5"}
+        """;
+    for (String layout : new String[] {csv, json}) {
+      assertThat(Read.of(Format.NFDUMP, layout.formatted(flags, outPackets, outBytes)).flows())
+          .extracting(Flow::fate)
+          .containsExactly(Fate.REFUSED);
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "1025,8080,......S.,REFUSED",
     "40000,80,.....RS.,ABORTED",

@@ -10,13 +10,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.decision.state.Allowlist;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
@@ -54,6 +57,46 @@ class DurableOutboxTest {
       assertThat(outbox.dropped()).isZero();
     }
     assertThat(node.logged()).hasSize(1);
+  }
+
+  @Test
+  void aLateBatchWaitsWhileTheNodeMayLackALiftAndANewOneDoesNot() throws IOException {
+    var withheld = new ArrayList<Prefix>();
+    var areKnown = new AtomicBoolean();
+    try (DurableOutbox outbox = open()) {
+      outbox.heed(
+          new Outlet.Lifts() {
+            @Override
+            public boolean voids(Prefix prefix, Category category, long madeMillis) {
+              return false;
+            }
+
+            @Override
+            public boolean areAllKnown() {
+              return areKnown.get();
+            }
+
+            @Override
+            public void withheld(Prefix prefix, Category category) {
+              withheld.add(prefix);
+            }
+          });
+      outbox.holdForPolicy();
+      outbox.add(verdicts(2), MARK);
+      outbox.tick(nowMillis);
+      nowMillis += 11_000;
+      outbox.release(List.of(), Map.of(), new Allowlist(List.of()), nowMillis);
+      outbox.add(verdicts(1), MARK);
+      outbox.tick(nowMillis += 1_000);
+      tickUntil(outbox, () -> outbox.waiting() < 3);
+      assertThat(outbox.waiting()).isEqualTo(2);
+      assertThat(node.posts()).hasSize(1);
+      assertThat(withheld).hasSize(2);
+
+      areKnown.set(true);
+      tickUntil(outbox, () -> outbox.waiting() == 0);
+      assertThat(outbox.dropped()).isZero();
+    }
   }
 
   @Test

@@ -211,17 +211,6 @@ class EndedBlocksTest {
     assertThat(alert(now())).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {0, 120_000, -120_000})
-  void unreadRecordsCountFromTheClearsOn(long aheadMillis) throws InterruptedException {
-    meshAheadMillis = aheadMillis;
-    clearAt(beforeMillis + aheadMillis);
-    follower().close();
-    assertThat(fail(25, beforeMillis - 20_000, detectors::see)).isEmpty();
-    assertThat(fail(19, now(), detectors::see)).isEmpty();
-    assertThat(fail(1, now(), detectors::see)).hasSize(1);
-  }
-
   @Test
   void norDoThoseThatTheNodeMissedWakeATrace() throws InterruptedException {
     fail(18, beforeMillis, detectors::see);
@@ -237,6 +226,65 @@ class EndedBlocksTest {
     detectors.secondLook().answered(NETWORK, false);
     follow(List.of("resend", "watch"));
     assertThat(detectors.answerTheMesh(now())).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 120_000, -120_000})
+  void unreadRecordsCountFromTheClearsOn(long aheadMillis) throws InterruptedException {
+    meshAheadMillis = aheadMillis;
+    clearAt(beforeMillis + aheadMillis);
+    follower().close();
+    assertThat(fail(25, beforeMillis - 20_000, detectors::see)).isEmpty();
+    assertThat(fail(19, now(), detectors::see)).isEmpty();
+    assertThat(fail(1, now(), detectors::see)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,true", "19,true", "20,false"})
+  void aWaitingVerdictIsVoidIfItNeedsRecordsFromBeforeALift(int newer, boolean isVoid) {
+    fail(19, beforeMillis, detectors::see);
+    assertThat(fail(1, now(), detectors::see)).hasSize(1);
+    long madeMillis = now();
+    assertThat(fail(newer - 1, now(), detectors::see)).isEmpty();
+
+    detectors.endedBlocks().lifted(NETWORK, beforeMillis + 25_000);
+
+    assertThat(detectors.isLifted(NETWORK, Category.SCAN, madeMillis)).isEqualTo(isVoid);
+    assertThat(fail(20, now(), detectors::see)).as("an attack that goes on").hasSize(1);
+  }
+
+  @Test
+  void butNotIfTheyCameInTheSecondOfALiftThatWasKnown() {
+    long liftedMillis = beforeMillis / 1_000 * 1_000 + 500;
+    detectors.endedBlocks().lifted(NETWORK, liftedMillis);
+    assertThat(fail(20, liftedMillis + 1, detectors::see)).hasSize(1);
+    assertThat(detectors.isLifted(NETWORK, Category.SCAN, now())).isFalse();
+  }
+
+  /** To the follower, a step of its clock looks like one of the mesh's time. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClockThatWasAheadAsABlockEndedMutesNothing(boolean isLift) throws InterruptedException {
+    meshAheadMillis = -7_200_000;
+    if (isLift) {
+      interventions =
+          "{'kind':'lift','since':'%s'}".formatted(Instant.ofEpochMilli(now() + meshAheadMillis));
+    }
+    follow(isLift ? List.of() : List.of("block", "none"));
+    assertThat(alert(beforeMillis)).isEmpty();
+
+    interventions = "";
+    meshAheadMillis = 0;
+    follower().close();
+    assertThat(alert(beforeMillis)).hasSize(1);
+  }
+
+  @Test
+  void anAttackWhoseVerdictIsWithheldIsToldAgainOnce() {
+    assertThat(alert(beforeMillis)).hasSize(1);
+    detectors.withhold(NETWORK, Category.EXPLOIT);
+    assertThat(alert(now())).hasSize(1);
+    assertThat(alert(now())).isEmpty();
   }
 
   private void clearAt(long millis) {
