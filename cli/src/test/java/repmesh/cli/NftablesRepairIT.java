@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import repmesh.lab.cluster.Layout;
 import repmesh.lab.cluster.Namespace;
 
 /** The node puts right what others, or its last run, have left in the real kernel's nftables. */
@@ -47,16 +48,7 @@ class NftablesRepairIT {
       edge.block("198.51.100.0/24");
       outside.awaitDropped(ATTACKER);
 
-      // With another address on the port, the bridge sends the packets on.
-      Namespace.shell(
-          """
-          sh -c 'for f in /proc/sys/net/bridge/bridge-nf-call-*; do echo 0 > $f; done' || true
-          ip link add br0 up type bridge
-          ip link add lan up master br0 type veth peer name inside
-          ip link set inside up
-          ip link set wan address 02:00:00:00:00:09
-          ip link set wan master br0
-          """);
+      addBridge();
       Mesh.within(Mesh.PROMISED).until(() -> ruleset().contains("device \"wan\""));
       Namespace.shell(
           "nft 'add table netdev seen; add set netdev seen s { type ipv4_addr; flags dynamic; };"
@@ -73,6 +65,136 @@ class NftablesRepairIT {
       Mesh.within(Mesh.PROMISED).until(() -> !ruleset().contains("ingress_2"));
       assertThat(ruleset()).contains("device \"wan\"", "198.51.100.0 ");
     }
+  }
+
+  @Test
+  void hundredsOfPortsAreFilteredThoughAnAllowCutsABlockIntoManyLengths() throws IOException {
+    try (var edge = new Edge("enforce.nftables.mode=enforce")) {
+      Namespace.shell(
+          """
+          ip link add br0 type bridge
+          for i in $(seq 200); do echo link add p$i master br0 type veth peer name e$i; done | ip -batch -
+          """);
+      edge.block("2001:db8:1::/48");
+      edge.allow("add", "2001:db8:1::5/128");
+
+      Mesh.within(Duration.ofSeconds(30))
+          .untilAsserted(
+              () -> assertThat(ruleset()).contains("@v6_128", "@v6_49", "device \"p200\""));
+      edge.awaitWorking();
+    }
+  }
+
+  /** The node may be killed while only they hold the blocks. */
+  @Test
+  void theSetsThatStandInDuringASweepHaveTheFullLease() throws IOException {
+    try (var edge = new Edge("enforce.nftables.mode=enforce")) {
+      edge.block("198.51.100.0/24");
+      Mesh.within(Mesh.PROMISED).until(() -> ruleset().contains("198.51.100.0 "));
+      edge.kill();
+      Process monitor = new ProcessBuilder("nft", "monitor", "new", "elements").start();
+      try {
+        edge.start();
+        assertThat(monitor.inputReader().lines().filter(it -> it.contains("_spare")).findFirst())
+            .hasValueSatisfying(line -> assertThat(line).contains("timeout 1h"));
+      } finally {
+        monitor.destroyForcibly();
+      }
+    }
+  }
+
+  @Test
+  void aLimitHoldsAcrossABridge() throws IOException {
+    try (var outside = new Outside(ATTACKER, PARTNER);
+        var edge =
+            new Edge(
+                Layout.uneven(6, 3),
+                "enforce.nftables.mode=enforce",
+                "enforce.nftables.limit_datagrams=2")) {
+      edge.watch("198.51.100.0/24");
+      edge.node().attack(List.of("198.51.100.0/24"), 0.6);
+      outside.awaitLimited(ATTACKER);
+
+      addBridge();
+      Mesh.within(Mesh.PROMISED)
+          .until(() -> Namespace.shell("nft list table inet repmesh_limit").contains("\"wan\""));
+      countAt("inside");
+      Mesh.within(Duration.ofSeconds(30)).until(() -> packets("netdev seen partner") > 200);
+      assertThat(packets("netdev seen attacker")).isLessThan(packets("netdev seen partner") / 2);
+      edge.awaitWorking();
+    }
+  }
+
+  @Test
+  void shadowModeCountsWhatCrossesABridge() throws IOException {
+    assertCountedOnce(false);
+  }
+
+  @Test
+  void andOnlyOnceWhatEndsAtIt() throws IOException {
+    assertCountedOnce(true);
+  }
+
+  private static void assertCountedOnce(boolean endsHere) throws IOException {
+    try (var _ = new Outside(ATTACKER, PARTNER);
+        var edge = new Edge("enforce.nftables.mode=shadow")) {
+      edge.block("198.51.100.0/24");
+      Mesh.within(Mesh.PROMISED).until(() -> ruleset().contains("198.51.100.0 "));
+      addBridge();
+      if (endsHere) {
+        Namespace.shell("ip link set br0 address 02:00:00:00:00:01");
+      }
+      Mesh.within(Mesh.PROMISED).until(() -> ruleset().contains("device \"wan\""));
+      countAt("wan");
+
+      // Each end is read between two readings of what was sent.
+      long leastBefore = packets("netdev seen attacker");
+      long counted = packets("inet repmesh matched");
+      long mostBefore = packets("netdev seen attacker");
+      Mesh.within(Duration.ofSeconds(30))
+          .until(() -> packets("netdev seen attacker") > mostBefore + 100);
+      long leastAfter = packets("netdev seen attacker");
+      counted = packets("inet repmesh matched") - counted;
+      long mostAfter = packets("netdev seen attacker");
+      assertThat(counted).isBetween(leastAfter - mostBefore - 1, mostAfter - leastBefore + 1);
+      edge.awaitWorking();
+    }
+  }
+
+  /** With another address on the port, the bridge sends the packets on. */
+  private static void addBridge() throws IOException {
+    Namespace.shell(
+        """
+        sh -c 'for f in /proc/sys/net/bridge/bridge-nf-call-*; do echo 0 > $f; done' || true
+        ip link add br0 up type bridge
+        ip link add lan up master br0 type veth peer name inside
+        ip link set inside up
+        ip link set wan address 02:00:00:00:00:09
+        ip link set wan master br0
+        """);
+  }
+
+  private static void countAt(String device) throws IOException {
+    Namespace.shell(
+        """
+        nft -f - <<END
+        table netdev seen {
+          counter attacker {}
+          counter partner {}
+          chain c {
+            type filter hook ingress device %s priority -500;
+            ip saddr %s counter name attacker
+            ip saddr %s counter name partner
+          }
+        }
+        END
+        """
+            .formatted(device, ATTACKER, PARTNER));
+  }
+
+  private static long packets(String counter) throws IOException {
+    return Long.parseLong(
+        Namespace.shell("nft list counter " + counter).replaceAll("(?s).*packets (\\d+).*", "$1"));
   }
 
   @Test

@@ -4,39 +4,70 @@ import static repmesh.node.crypto.NodeSalt.SALT;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedMap;
-import repmesh.core.table.SaltedSet;
 
 /**
  * Goes down the ranking, and admits each prefix whose entries all fit. The state counts first, then
- * the support. Between equals the earlier stays, so a tie changes nothing in the device.
+ * the support. Between equals the earlier stays, so a tie changes nothing in the device. None is
+ * evicted for a support that was weighed before its rival's, since it may have risen.
  */
 final class Cap {
   private static final Comparator<Candidate> STRONGEST_FIRST =
-      Comparator.comparing(Candidate::state)
-          .thenComparingInt(Candidate::supportPercent)
+      Comparator.comparing((Candidate it) -> it.state)
+          .thenComparingInt(it -> it.supportPercent)
           .reversed()
-          .thenComparingLong(Candidate::arrival);
+          .thenComparingLong(it -> it.arrival);
 
   private final int capacity;
   private final Entries entries;
   private final Map<Prefix, Candidate> candidates = new SaltedMap<>(SALT);
   private final TreeSet<Candidate> admitted = new TreeSet<>(STRONGEST_FIRST);
   private final TreeSet<Candidate> waiting = new TreeSet<>(STRONGEST_FIRST);
-  private final SequencedSet<Prefix> outweighed = new SaltedSet<>(SALT);
   private boolean isSettled;
   private long arrivals;
 
-  private record Candidate(Prefix prefix, State state, int supportPercent, long arrival) {}
+  /** The number of the weighing that is under way. */
+  private long turn;
+
+  /** The strongest that waits for a weaker one to be weighed again. */
+  private @Nullable Candidate stalled;
+
+  private static final class Candidate {
+    final Prefix prefix;
+    final State state;
+    final int supportPercent;
+    final long arrival;
+
+    /** The weighings that first and last found that support. */
+    long firstTurn;
+
+    long lastTurn;
+
+    Candidate(Prefix prefix, State state, int supportPercent, long arrival) {
+      this.prefix = prefix;
+      this.state = state;
+      this.supportPercent = supportPercent;
+      this.arrival = arrival;
+    }
+
+    boolean outranks(Candidate other) {
+      return STRONGEST_FIRST.compare(this, other) < 0;
+    }
+
+    boolean mayEvict(Candidate other) {
+      return outranks(other) && (state != other.state || other.lastTurn >= firstTurn);
+    }
+  }
 
   /** The entries of the admitted prefixes. One that several share takes room once. */
   record Entries(
@@ -56,11 +87,26 @@ final class Cap {
             : new Candidate(prefix, state, old.supportPercent, old.arrival));
   }
 
+  /** What is weighed from now on is newer than all before. */
+  void beginWeighing() {
+    turn++;
+  }
+
   void weigh(Prefix prefix, int supportPercent) {
-    Candidate old = candidates.get(prefix);
-    if (old != null && old.supportPercent != supportPercent) {
-      enter(new Candidate(prefix, old.state, supportPercent, old.arrival));
+    Candidate candidate = candidates.get(prefix);
+    if (candidate == null) {
+      return;
     }
+    if (candidate.supportPercent != supportPercent) {
+      boolean wasAdmitted = admitted.remove(candidate);
+      waiting.remove(candidate);
+      candidate = new Candidate(prefix, candidate.state, supportPercent, candidate.arrival);
+      candidate.firstTurn = turn;
+      candidates.put(prefix, candidate);
+      (wasAdmitted ? admitted : waiting).add(candidate);
+    }
+    candidate.lastTurn = turn;
+    isSettled = false;
   }
 
   void remove(Prefix prefix) {
@@ -68,7 +114,6 @@ final class Cap {
     if (old != null) {
       unseat(old);
       waiting.remove(old);
-      outweighed.remove(prefix);
     }
   }
 
@@ -82,36 +127,42 @@ final class Cap {
 
   /** One that evicts all weaker ones and still does not fit is passed over, and they come back. */
   void settle() {
+    stalled = isSettled ? stalled : null;
     Candidate next = isSettled || waiting.isEmpty() ? null : waiting.first();
-    for (; next != null && (room() > 0 || outranksAny(next)); next = waiting.higher(next)) {
+    for (; next != null && (room() > 0 || evictsAny(next)); next = waiting.higher(next)) {
       int needed = entries.lackedBy.applyAsInt(next.prefix);
-      while (needed > room() && needed <= capacity && outranksAny(next)) {
-        while (needed > room() && outranksAny(next)) {
-          Candidate weakest = admitted.last();
-          unseat(weakest);
-          if (weakest.state == next.state) {
-            outweighed.add(weakest.prefix);
-          }
+      while (needed > room() && needed <= capacity && evictsAny(next)) {
+        while (needed > room() && evictsAny(next)) {
+          unseat(admitted.last());
         }
         needed = entries.lackedBy.applyAsInt(next.prefix);
       }
       if (needed <= room()) {
         waiting.remove(next);
         admitted.add(next);
-        outweighed.remove(next.prefix);
         entries.onAdmission.accept(next.prefix, true);
       }
     }
     isSettled = true;
   }
 
-  /** Some that were evicted for their support, which may have risen since it was weighed. */
-  List<Prefix> takeOutweighed(int most) {
-    var taken = new ArrayList<Prefix>();
-    while (taken.size() < most && !outweighed.isEmpty()) {
-      taken.add(outweighed.removeFirst());
+  /** Some that are to be evicted, unless their support has risen since it was weighed. */
+  List<Prefix> outweighed(int most) {
+    var found = new ArrayList<Prefix>();
+    Iterator<Candidate> weakest = admitted.descendingIterator();
+    for (Candidate rival : stalled == null ? List.<Candidate>of() : waiting.tailSet(stalled)) {
+      for (int left = entries.lackedBy.applyAsInt(rival.prefix); left > 0; ) {
+        Candidate next = weakest.hasNext() ? weakest.next() : null;
+        if (next == null || found.size() == most || !rival.outranks(next)) {
+          return found;
+        }
+        if (!rival.mayEvict(next)) {
+          found.add(next.prefix);
+          left--;
+        }
+      }
     }
-    return taken;
+    return found;
   }
 
   int leftOut() {
@@ -122,8 +173,13 @@ final class Cap {
     return capacity - entries.count.getAsInt();
   }
 
-  private boolean outranksAny(Candidate candidate) {
-    return !admitted.isEmpty() && STRONGEST_FIRST.compare(candidate, admitted.last()) < 0;
+  private boolean evictsAny(Candidate candidate) {
+    if (admitted.isEmpty() || !candidate.outranks(admitted.last())) {
+      return false;
+    }
+    boolean mayEvict = candidate.mayEvict(admitted.last());
+    stalled = stalled == null && !mayEvict ? candidate : stalled;
+    return mayEvict;
   }
 
   private void enter(Candidate candidate) {

@@ -156,6 +156,12 @@ final class Selection {
     touched.forEach(prefix -> rerank(prefix, State.NONE));
   }
 
+  void beginWeighing() {
+    if (cap != null) {
+      cap.beginWeighing();
+    }
+  }
+
   void weigh(Prefix prefix, int supportPercent) {
     if (cap != null) {
       cap.weigh(prefix, supportPercent);
@@ -185,9 +191,9 @@ final class Selection {
     return cap == null ? 0 : cap.leftOut();
   }
 
-  List<Prefix> takeOutweighed(int most) {
+  List<Prefix> outweighed(int most) {
     settle();
-    return cap == null ? List.of() : cap.takeOutweighed(most);
+    return cap == null ? List.of() : cap.outweighed(most);
   }
 
   List<Prefix> candidates() {

@@ -16,8 +16,7 @@ import repmesh.core.table.SaltedSet;
 /**
  * Fetches the support by which a cap ranks prefixes: that of each new one, and that of all in turn
  * while some are left out. Only the core's thread knows it, so it asks little at a time and rests
- * in between. One that has just been evicted goes first, or a burst would keep it out for a support
- * that it had long ago.
+ * in between. One that is about to be evicted goes first, since its rival waits for that.
  */
 final class Weigher {
   private static final int BATCH = 256;
@@ -65,7 +64,7 @@ final class Weigher {
       round.addAll(selection.candidates());
       nextRoundMillis = nowMillis + BETWEEN_ROUNDS_MILLIS;
     }
-    var batch = new ArrayList<>(selection.takeOutweighed(BATCH));
+    var batch = new ArrayList<>(selection.outweighed(BATCH));
     while (batch.size() < BATCH && !(newcomers.isEmpty() && round.isEmpty())) {
       batch.add(newcomers.isEmpty() ? round.remove() : newcomers.removeFirst());
     }
@@ -83,6 +82,7 @@ final class Weigher {
     long restMillis =
         TimeUnit.NANOSECONDS.toMillis((System.nanoTime() - startNanos) * REST_PER_WORK);
     ownThread.execute(() -> {
+      selection.beginWeighing();
       for (int i = 0; i < supports.length; i++) {
         selection.weigh(batch.get(i), (int) Math.round(100 * supports[i]));
       }

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import repmesh.core.decision.state.State;
 import repmesh.core.log.entry.Prefix;
+import repmesh.testing.KnownBug;
 
 final class WeigherTest {
   private static final Prefix ATTACKER = Prefix.parse("99.0.0.0/24");
@@ -25,8 +26,21 @@ final class WeigherTest {
     takeTurns(1);
     attackersSupport = 0.61;
     burst();
-    takeTurns(2);
-    assertThat(selection.pieces()).hasSize(100).contains(ATTACKER);
+    for (int turn = 0; turn < 5; turn++) {
+      takeTurns(1);
+      assertThat(selection.pieces()).hasSize(100).contains(ATTACKER);
+    }
+  }
+
+  @Test
+  @KnownBug("capped-block-waits")
+  void norDoesOneThatWasLeftOutBeforeItGained() {
+    block(ATTACKER);
+    burst();
+    takeTurns(3);
+    attackersSupport = 0.61;
+    takeTurns(10);
+    assertThat(selection.pieces()).contains(ATTACKER);
   }
 
   @Test

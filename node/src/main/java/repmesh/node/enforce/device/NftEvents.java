@@ -59,6 +59,13 @@ final class NftEvents {
     return wasEdited;
   }
 
+  /** The node's own nft tells of every rule, which can be more than a socket holds. */
+  void passOverOwn() throws IOException {
+    for (Netlink socket : sockets) {
+      var _ = socket.listen(this::heard);
+    }
+  }
+
   boolean hasLostSome() {
     return hasLostSome;
   }

@@ -31,15 +31,15 @@ public final class Nftables implements Device {
   /** Begins the name of a chain that sees a device's packets before a flowtable or a bridge. */
   private static final String INGRESS = "ingress_";
 
+  /** Has their rules. There may be hundreds of both. */
+  private static final String AT_INGRESS = INGRESS + "sources";
+
   private static final int RAW_PRIORITY = -300;
 
   /** An empty set that says that the others were filled only to count. */
   private static final String SHADOW_MARK = "shadow";
 
   private static final long CHECK_MILLIS = 1_000;
-
-  /** Outlasts a sweep. If the node dies during one, the spare sets empty themselves. */
-  private static final long SPARE_LEASE_MILLIS = 60_000;
 
   /**
    * The operator's way to the API, and the node's to BIRD, must outlast any block. So must
@@ -72,13 +72,21 @@ public final class Nftables implements Device {
   private List<String> ruleMarks = List.of();
   private List<Flowtable> flowtables = List.of();
   private @Nullable BridgePorts bridges;
-  private List<String> bridgePorts = List.of();
+  private BridgePorts.Names bridgePorts = BridgePorts.Names.NONE;
   private List<String> unfilteredPorts = List.of();
+  private String portsRefusal = "";
 
   /** One may vanish with its device, which is no reason to fill the sets again. */
   private List<String> ingressChains = List.of();
 
+  /** The priority of each device's. They are made anew only if they must, which is slow. */
+  private Map<String, Integer> ingressHooks = Map.of();
+
+  /** The devices whose packets an ingress chain has counted before prerouting. */
+  private List<String> counted = List.of();
+
   private List<String> ingressMarks = List.of();
+  private int ingressRules;
   private boolean wasInShadow;
   private long checkAtMillis;
 
@@ -117,6 +125,7 @@ public final class Nftables implements Device {
     neverEnforced.forEach(sets::remove);
     inherited = !sets.isEmpty();
     samples.clear();
+    ingressHooks = Map.of();
     elements = new NftElements(table);
     bridges = new BridgePorts();
     runScript(neverEnforced);
@@ -136,8 +145,11 @@ public final class Nftables implements Device {
       samples.putIfAbsent(some.getKey(), some.getValue().getFirst());
     }
     for (var some : bySet(removed).entrySet()) {
-      if (sets.contains(some.getKey())) {
-        elements().edit(Edit.REMOVE, some.getKey().name(), some.getValue(), leaseMillis);
+      // A run that ended in a sweep has left spare sets.
+      for (NftSet set : List.of(some.getKey(), some.getKey().asSpare())) {
+        if (sets.contains(set)) {
+          elements().edit(Edit.REMOVE, set.name(), some.getValue(), leaseMillis);
+        }
       }
     }
     removed.forEach(prefix -> samples.remove(NftSet.of(prefix), prefix));
@@ -156,7 +168,7 @@ public final class Nftables implements Device {
     replace(true, contents.keySet().stream().map(NftSet::asSpare).toList());
     for (var some : contents.entrySet()) {
       String spare = some.getKey().asSpare().name();
-      elements().edit(Edit.FILL, spare, some.getValue(), SPARE_LEASE_MILLIS);
+      elements().edit(Edit.FILL, spare, some.getValue(), leaseMillis);
     }
     replace(false, contents.keySet());
     for (var some : contents.entrySet()) {
@@ -186,7 +198,7 @@ public final class Nftables implements Device {
       checkAtMillis = nowMillis + CHECK_MILLIS;
       requireSameMarks();
       int meterRules = meters == null ? 0 : meters.ruleCount();
-      if (ruleMarks.size() != EXEMPTIONS.size() + sets.size() + meterRules) {
+      if (ruleMarks.size() != EXEMPTIONS.size() + counted.size() + sets.size() + meterRules) {
         throw new IOException("something else has changed the rules in the node's table");
       }
       if (Objects.requireNonNull(events).wasEdited()) {
@@ -197,8 +209,7 @@ public final class Nftables implements Device {
       }
       if (!readFlowtables().equals(flowtables)
           || !readBridgePorts().equals(bridgePorts)
-          || ingressMarks.size() != ingressChains.size() * (EXEMPTIONS.size() + sets.size())
-          || !readMarks(ingressChains).equals(ingressMarks)) {
+          || !areIngressChainsIntact()) {
         layOut(List.of());
       }
     }
@@ -208,9 +219,8 @@ public final class Nftables implements Device {
   @Override
   public @Nullable String complaint(long nowMillis) {
     if (!unfilteredPorts.isEmpty()) {
-      return ("packets that cross a bridge from %s are not filtered; that needs Linux 5.10, nft 0.9.7"
-              + " and a device with a plain name")
-          .formatted(unfilteredPorts.getFirst());
+      return "packets that cross a bridge from %s are not filtered; %s"
+          .formatted(unfilteredPorts.getFirst(), portsRefusal);
     }
     return flowtables.stream()
         .map(Flowtable::complaint)
@@ -250,6 +260,11 @@ public final class Nftables implements Device {
     }
   }
 
+  private boolean areIngressChainsIntact() throws IOException {
+    return ingressMarks.size() == ingressHooks.size() + ingressRules
+        && readMarks(ingressChains).equals(ingressMarks);
+  }
+
   private List<String> readRuleMarks() throws IOException {
     return readMarks(meters == null ? List.of(CHAIN) : List.of(CHAIN, NftMeters.CHAIN));
   }
@@ -267,14 +282,13 @@ public final class Nftables implements Device {
     return drops ? elements().flowtables() : List.of();
   }
 
-  /** A meter would also count twice what comes over a bridge to this machine. */
-  private List<String> readBridgePorts() throws IOException {
-    return drops && meters == null ? Objects.requireNonNull(bridges).read() : List.of();
+  private BridgePorts.Names readBridgePorts() throws IOException {
+    return Objects.requireNonNull(bridges).read();
   }
 
   private void findSets() throws IOException {
     wasInShadow = false;
-    String listing = nft("--json", "--terse", "list sets inet");
+    String listing = nft("", "--json", "--terse", "list sets inet");
     try {
       for (JsonNode item : JsonMapper.shared().readTree(listing).path("nftables")) {
         if (item.path("set").path("table").asString().equals(table)) {
@@ -298,29 +312,39 @@ public final class Nftables implements Device {
 
   private void layOut(List<NftSet> dropped) throws IOException {
     requireSameMarks();
+    NftEvents others = Objects.requireNonNull(events);
+    var _ = others.wasEdited();
+    if (!areIngressChainsIntact()) {
+      ingressHooks = Map.of();
+    }
     runScript(dropped);
+    others.passOverOwn();
   }
 
   /** A bridge that cannot be filtered must not keep the rest from being so. */
   private void runScript(List<NftSet> dropped) throws IOException {
     bridgePorts = readBridgePorts();
-    List<String> plain = bridgePorts.stream().filter(Flowtable::isPlain).toList();
+    List<String> plain = bridgePorts.ports().stream().filter(Flowtable::isPlain).toList();
     try {
-      nft(script(dropped, plain));
-      unfilteredPorts = bridgePorts.stream().filter(port -> !Flowtable.isPlain(port)).toList();
+      nft(script(dropped, plain), "-f", "-");
+      portsRefusal = "its name is not plain";
+      unfilteredPorts =
+          bridgePorts.ports().stream().filter(port -> !Flowtable.isPlain(port)).toList();
     } catch (IOException e) {
       if (plain.isEmpty()) {
         throw e;
       }
-      nft(script(dropped, List.of()));
-      unfilteredPorts = bridgePorts;
+      ingressHooks = Map.of();
+      nft(script(dropped, List.of()), "-f", "-");
+      portsRefusal = "that needs Linux 5.10 and nft 0.9.7, and here " + e.getMessage();
+      unfilteredPorts = bridgePorts.ports();
     }
     ruleMarks = readRuleMarks();
     ingressMarks = readMarks(ingressChains);
   }
 
   /** One transaction, which keeps the elements of every set that is not {@code dropped}. */
-  private String[] script(List<NftSet> dropped, List<String> ports) throws IOException {
+  private String script(List<NftSet> dropped, List<String> ports) throws IOException {
     String own = "inet " + table;
     var script = new ArrayList<String>();
     script.add("add table " + own);
@@ -341,13 +365,15 @@ public final class Nftables implements Device {
     }
     // No jump, or a packet that is in two sets would pass for its own repeat.
     String action = meters == null ? verdict : " goto " + NftMeters.CHAIN;
-    for (String chain : Stream.concat(Stream.of(CHAIN), ingressChains.stream()).toList()) {
+    counted.forEach(
+        device -> script.add("add rule %s %s iifname \"%s\" accept".formatted(own, CHAIN, device)));
+    for (String chain : ingressHooks.isEmpty() ? List.of(CHAIN) : List.of(CHAIN, AT_INGRESS)) {
       String rule = "add rule %s %s ".formatted(own, chain);
       EXEMPTIONS.forEach(exemption -> script.add(rule + exemption));
       sets.forEach(set -> script.add(rule + set.match() + action));
     }
-    // One argument could not hold the meters of every length.
-    return script.stream().map(command -> command + ";").toArray(String[]::new);
+    ingressRules = ingressHooks.isEmpty() ? 0 : EXEMPTIONS.size() + sets.size();
+    return String.join("\n", script) + "\n";
   }
 
   /**
@@ -359,32 +385,58 @@ public final class Nftables implements Device {
     var commands = new ArrayList<String>();
     commands.add(
         "add chain %s %s { type filter hook prerouting priority raw; }".formatted(own, CHAIN));
-    for (String chain : elements().chains()) {
-      if (chain.equals(CHAIN) || chain.startsWith(INGRESS)) {
-        commands.add("flush chain %s %s".formatted(own, chain));
-      }
-      if (chain.startsWith(INGRESS)) {
-        commands.add("delete chain %s %s".formatted(own, chain));
-      }
-    }
-    var names = new ArrayList<String>();
+    commands.add("flush chain %s %s".formatted(own, CHAIN));
     SortedMap<String, Integer> hooks = Flowtable.hooksBefore(flowtables);
+    // To drop twice does no harm, but a meter or a count must see each packet once.
+    boolean countsOnce = meters != null || !drops;
+    List<String> behind =
+        countsOnce && ports.equals(bridgePorts.ports()) ? bridgePorts.behind() : List.of();
+    behind.forEach(hooks::remove);
+    counted =
+        countsOnce
+            ? Stream.concat(hooks.keySet().stream(), behind.stream())
+                .filter(Flowtable::isPlain)
+                .toList()
+            : List.of();
     ports.forEach(port -> hooks.merge(port, RAW_PRIORITY, Math::min));
+    if (hooks.isEmpty() || !hooks.equals(ingressHooks)) {
+      commands.addAll(replaceIngressChains(own, hooks));
+    } else {
+      commands.add("flush chain %s %s".formatted(own, AT_INGRESS));
+    }
+    return commands;
+  }
+
+  /** The shared chain is made last, so that it is listed and deleted after those that go to it. */
+  private List<String> replaceIngressChains(String own, SortedMap<String, Integer> hooks)
+      throws IOException {
+    var commands = new ArrayList<String>();
+    List<String> old = elements().chains().stream().filter(it -> it.startsWith(INGRESS)).toList();
+    old.forEach(chain -> commands.add("flush chain %s %s".formatted(own, chain)));
+    old.forEach(chain -> commands.add("delete chain %s %s".formatted(own, chain)));
+    var names = new ArrayList<String>();
     hooks.forEach((device, priority) -> {
       names.add(INGRESS + (names.size() + 1));
       commands.add(
           "add chain %s %s { type filter hook ingress device \"%s\" priority %d; }"
               .formatted(own, names.getLast(), device, priority));
     });
+    if (!hooks.isEmpty()) {
+      commands.add("add chain %s %s".formatted(own, AT_INGRESS));
+      names.forEach(
+          name -> commands.add("add rule %s %s goto %s".formatted(own, name, AT_INGRESS)));
+      names.add(AT_INGRESS);
+    }
     ingressChains = List.copyOf(names);
+    ingressHooks = hooks;
     return commands;
   }
 
-  private static String nft(String... arguments) throws IOException {
+  private static String nft(String input, String... arguments) throws IOException {
     var command = new ArrayList<>(List.of("nft"));
     command.addAll(List.of(arguments));
     try {
-      return Program.run(command);
+      return Program.run(command, input);
     } catch (IOException e) {
       throw String.valueOf(e.getMessage()).contains("not permitted")
           ? new IOException("nft may not change the firewall; the node needs CAP_NET_ADMIN", e)

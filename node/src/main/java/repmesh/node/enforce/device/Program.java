@@ -21,6 +21,11 @@ final class Program {
 
   /** Returns what it printed. If it fails, the message quotes its first line. */
   static String run(List<String> command) throws IOException {
+    return run(command, "");
+  }
+
+  /** The program must read all the input before it prints much. */
+  static String run(List<String> command, String input) throws IOException {
     String name = command.getFirst();
     Process process;
     try {
@@ -28,7 +33,7 @@ final class Program {
     } catch (IOException e) {
       throw new IOException("cannot run %s; is it installed, and on the PATH?".formatted(name), e);
     }
-    var output = new FutureTask<>(() -> readToEnd(process));
+    var output = new FutureTask<>(() -> readToEnd(process, input));
     Thread.ofPlatform().daemon().start(output);
     try {
       String printed = output.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
@@ -48,8 +53,13 @@ final class Program {
     }
   }
 
-  private static String readToEnd(Process process) throws IOException, InterruptedException {
-    process.getOutputStream().close();
+  private static String readToEnd(Process process, String input)
+      throws IOException, InterruptedException {
+    try (OutputStream out = process.getOutputStream()) {
+      out.write(input.getBytes(UTF_8));
+    } catch (IOException _) {
+      // It has ended without reading all, and its status and output say why.
+    }
     try (InputStream in = process.getInputStream()) {
       String printed = new String(in.readNBytes(MOST_OUTPUT_BYTES), UTF_8).strip();
       in.transferTo(OutputStream.nullOutputStream());

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.entry.Prefix;
 import repmesh.node.config.Enforcing;
+import repmesh.testing.KnownBug;
 
 final class BouncersTest {
   private static final long CONNECTION = 1;
@@ -289,6 +290,26 @@ final class BouncersTest {
         assertThat(endMillis).isGreaterThan(millis);
       }
     }
+  }
+
+  @Test
+  @KnownBug("nodejs-bouncer-gaps")
+  void alsoIfItTookTheBanBeforeTheNodesStart() {
+    bouncers.change(List.of(A), List.of(), 0);
+    for (long millis = 0; millis < 600_000; millis += 10_000) {
+      bouncers.poll(FIRST, CONNECTION, false, millis);
+    }
+    // The lease of the last run ends now.
+    assertThat(bouncers.poll(FIRST, CONNECTION, false, 600_000).added()).isNotEmpty();
+  }
+
+  @Test
+  @KnownBug("bouncer-keeps-lifted-bans")
+  void aLiftAlsoWaitsForABouncerThatLastPolledBeforeTheNodesStart() {
+    bouncers.change(List.of(), List.of(B), 1_000);
+    bouncers.tend(DAY_MILLIS);
+
+    assertThat(bouncers.poll(FIRST, CONNECTION, false, DAY_MILLIS).deleted()).isNotEmpty();
   }
 
   private static Bouncers lone() {
