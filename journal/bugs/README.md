@@ -296,6 +296,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [bouncer-repeats-delay-blocks](bouncer-repeats-delay-blocks.md)
 - [bouncer-replicas-miss-bans](bouncer-replicas-miss-bans.md)
 - [bouncer-without-leases: lifts were forgotten after a lease](bouncer-without-leases.md)
+- [bridged-limits](bridged-limits.md)
 - [bridged-traffic-passes: a bridge forwards before prerouting](bridged-traffic-passes.md)
 - [broad-rule-accuses](broad-rule-accuses.md)
 - [burst-hides-all-scans](burst-hides-all-scans.md)
@@ -314,6 +315,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [check-passes-a-node-that-cannot-start](check-passes-a-node-that-cannot-start.md)
 - [claims-have-their-own-sync](claims-have-their-own-sync.md)
 - [A burst of blocks jammed thin links for good](claims-jam-thin-links.md)
+- [clock-step-mutes-the-sensor](clock-step-mutes-the-sensor.md)
 - [clock-step-stops-pooling](clock-step-stops-pooling.md)
 - [clocks-ahead](clocks-ahead.md)
 - [clocks-minutes-ahead](clocks-minutes-ahead.md)
@@ -328,6 +330,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [copy-hides-honeypot](copy-hides-honeypot.md)
 - [copytruncate](copytruncate.md)
 - [count-differs-from-list](count-differs-from-list.md)
+- [crash-in-sweep-flushes-blocks](crash-in-sweep-flushes-blocks.md)
 - [crashed-bouncer-keeps-bans](crashed-bouncer-keeps-bans.md)
 - [customer-suspected-after-restart](customer-suspected-after-restart.md)
 - [cut-export-exits-0](cut-export-exits-0.md)
@@ -512,10 +515,12 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [lost-disk-hides-policy](lost-disk-hides-policy.md)
 - [lost-marks-forgotten: a second start forgot that the marks had been lost](lost-marks-forgotten.md)
 - [many-blocks-kill-every-node](many-blocks-kill-every-node.md)
+- [many-bridge-ports-pass-all](many-bridge-ports-pass-all.md)
 - [many-gaps-are-never-given-up](many-gaps-are-never-given-up.md)
 - [many-lifts-late](many-lifts-late.md)
 - [many-lifts-make-all-stale: lifts were admitted faster than they could be certified](many-lifts-make-all-stale.md)
 - [marked-page-lost: a liar's page and a power cut keep the mesh stale](marked-page-lost.md)
+- [merged-flags](merged-flags.md)
 - [meter-leaks](meter-leaks.md)
 - [missing-field-accuses](missing-field-accuses.md)
 - [A flow that moved to another router was not counted for two minutes](moved-flow-waits.md)
@@ -576,6 +581,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [one-fast-clock-among-reset](one-fast-clock-among-reset.md)
 - [In a new mesh, a flooder kept its weight and made all nodes stale](one-flooder-stales-new-mesh.md)
 - [one-new-key-ends-read: a new key among cut-off seats ended its old log early](one-new-key-ends-read.md)
+- [one-new-record-revives-lifted-evidence](one-new-record-revives-lifted-evidence.md)
 - [one-session-is-many-logins](one-session-is-many-logins.md)
 - [one-slow-clock-sets-time](one-slow-clock-sets-time.md)
 - [one-source-port-hides-attacks](one-source-port-hides-attacks.md)
@@ -687,6 +693,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [restart-sweeps-too-soon](restart-sweeps-too-soon.md)
 - [restart-takes-untold-for-told](restart-takes-untold-for-told.md)
 - [restart-unmarks-waiting-lift](restart-unmarks-waiting-lift.md)
+- [restarted-sensor-undoes-clears](restarted-sensor-undoes-clears.md)
 - [restarted-sensor-waits-behind-backlog](restarted-sensor-waits-behind-backlog.md)
 - [restated-local-lost: a restated verdict made no local block](restated-local-lost.md)
 - [restored-backup-ignored: a backup beside a newer store was never read](restored-backup-ignored.md)
@@ -799,6 +806,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [taxii-filter-hangs-api](taxii-filter-hangs-api.md)
 - [taxii-ids-change-at-restart](taxii-ids-change-at-restart.md)
 - [taxii-revokes-live-blocks](taxii-revokes-live-blocks.md)
+- [thawed-nodes-undo-a-lift](thawed-nodes-undo-a-lift.md)
 - [time-goes-back](time-goes-back.md)
 - [token-blames-node](token-blames-node.md)
 - [total-counts-are-added](total-counts-are-added.md)

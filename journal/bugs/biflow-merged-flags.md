@@ -10,4 +10,4 @@
 
 **Test.** `RelaysAndTunnelsTest.theFlagsOfTheAnswersAreNotTheSources`
 
-**Cost.** None. Still missed: a SYN whose SYN-ACK has just its size, records with no element 24, and such records through nfdump.
+**Cost.** None. Still missed: a SYN whose SYN-ACK has just its size. Records with no element 24, and those through nfdump, [followed later](merged-flags.md).

@@ -10,4 +10,6 @@
 
 **Cost.** Up to 100,000 lifts stay in memory for a bouncer that never returns. They do not outlast a restart of the node, and a replica that is hidden behind a proxy is not waited for.
 
+**Still open,** as bouncer-keeps-lifted-bans. A hidden replica's polls are the same bytes as its sibling's. To outlast a restart, the ledger would have to keep the lifts for every bouncer that it has ever seen, and each start tells all that it keeps to all. One bouncer that is gone for good would then cost the others 100,000 deletions at every start. This was reasoned, and not built.
+
 **Test.** `BouncersTest.aLiftWaitsForABouncerThatIsAwayForLongerThanALease`, and `oneThatHasMissedMoreLiftsThanAreKeptIsNamedUntilItRestarts`.

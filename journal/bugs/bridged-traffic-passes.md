@@ -8,6 +8,6 @@
 
 **Fix.** Each port of a bridge gets an ingress chain, as the devices of a flowtable do. It shares the sets, which a table of the `bridge` family could not. Ports are read every second, and a chain that comes or goes does not refill the sets. If the kernel refuses such a chain, the rest is enforced and the status says so.
 
-**Cost.** A packet that comes over a bridge to this machine is looked up twice, and each change of ports costs a run of `nft`. Limits and shadow mode do not see packets that only cross a bridge, since they would count the others twice.
+**Cost.** A packet that comes over a bridge to this machine is looked up twice, and each change of ports costs a run of `nft`. Limits and shadow mode [followed later](bridged-limits.md).
 
 **Test.** `NftablesRepairIT.aBridgeThatIsAddedLaterPassesNoBlockedPacket`.

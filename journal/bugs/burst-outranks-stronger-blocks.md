@@ -6,8 +6,10 @@
 
 **Cause.** `Weigher` knew the support with which the block began, 22%. Its round of all blocks waited behind every newcomer.
 
-**Fix.** A block that is evicted for its support is weighed again in the next batch, ahead of newcomers. Weighing the weakest before every batch would close the gap below, but would halve the rate at which newcomers get in.
+**Fix.** No block is evicted for a support that was weighed before its rival's. It is weighed again in the next batch, ahead of newcomers. At first it was evicted and then weighed, which left it out for up to a second and took as many weighings.
 
-**Cost.** The block is out for one batch, which is a second at most unless the core is stalled. A block that is already left out when its support rises still waits for the round.
+**Cost.** Under a full cap, a stronger block gets in one batch later.
+
+**Still open,** as capped-block-waits: a block that is left out when its support rises waits for the round, behind all newcomers. To share the batches would delay the newcomers, which may be as strong. To be told of each rise would be work for every verdict.
 
 **Test.** `WeigherTest`.

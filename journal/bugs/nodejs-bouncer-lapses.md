@@ -10,6 +10,8 @@
 
 **What is left.** Such a bouncer lacks the ban until its next poll. The node does not know when the leases of its last run end, so once after a restart the ban lapses until the next renewal. Leases that end at times fixed by the prefix and the wall clock would cure that, and were not tried.
 
+**Tried, and failed:** another `origin` for each lease. The real bouncer, 0.2.0, then takes the renewal and has no gap. But it handles an answer's deletions at the same time, and they overwrite each other. Of three that were deleted together one stayed, so a lifted partner would stay banned.
+
 **Cost.** A block that lasts longer than a lease is repeated twice as much. The node keeps a record of each lease for as long as it runs.
 
 **Test.** `BouncersTest.aBouncerThatSkipsRenewalsGetsALapsedBanAtItsNextPoll`. `aRenewalIsNotRepeatedForSoLong` counted four answers, and now names the times of eight.

@@ -18,6 +18,6 @@ The node keeps no list for this. Its certified quorums lie in the order of their
 
 **Cost.** The node looks once at each certified prefix for a sensor that starts, in steps, and then once at each change while there are clears. A sensor's verdicts wait while it reads a long list. A sensor beside a node of an earlier release learns of clears only by the events.
 
-**Left.** A node that is cut off [cannot tell](../../docs/limits.md#at-the-sensor). While a node is down, its sensor adds records from before the clears to later ones, and such an alarm goes out if its last record is newer.
+**Left.** A node that is cut off [cannot tell](../../docs/limits.md#at-the-sensor). The same fix ended [restarted-sensor-undoes-clears](restarted-sensor-undoes-clears.md).
 
 **Test.** `EndedBlocksTest.unreadRecordsCountFromTheClearsOn`, `SensorPipelineTest.aVerdictThatWaitedForTheNodeUndoesNoLift`, `ClearsRouteTest`, and the case `unread-records-undo-clears`.
