@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -386,7 +385,7 @@ public final class Nftables implements Device {
     commands.add(
         "add chain %s %s { type filter hook prerouting priority raw; }".formatted(own, CHAIN));
     commands.add("flush chain %s %s".formatted(own, CHAIN));
-    SortedMap<String, Integer> hooks = Flowtable.hooksBefore(flowtables);
+    Map<String, Integer> hooks = Flowtable.hooksBefore(flowtables);
     // To drop twice does no harm, but a meter or a count must see each packet once.
     boolean countsOnce = meters != null || !drops;
     List<String> behind =
@@ -408,7 +407,7 @@ public final class Nftables implements Device {
   }
 
   /** The shared chain is made last, so that it is listed and deleted after those that go to it. */
-  private List<String> replaceIngressChains(String own, SortedMap<String, Integer> hooks)
+  private List<String> replaceIngressChains(String own, Map<String, Integer> hooks)
       throws IOException {
     var commands = new ArrayList<String>();
     List<String> old = elements().chains().stream().filter(it -> it.startsWith(INGRESS)).toList();
