@@ -18,4 +18,4 @@
 
 ## Left
 
-If a seat with room finds only the errors, and seats without room confirm the rest, liars can still make the errors count. `ConfirmationFloodTest` shows it as `full-room-hides-others-rights`. To count no error while over f seats lack room would end it, but one busy desk would then shield every liar.
+If a seat with room finds only the errors, and seats without room confirm the rest, liars can still make the errors count. That was [fixed later](full-room-hides-others-rights.md). To count no error while over f seats lack room would end it, but one busy desk would then shield every liar.

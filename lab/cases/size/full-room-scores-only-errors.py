@@ -17,9 +17,10 @@ def confirm(node, outcome, names):
     return node.call("/v1/confirmations", [{"prefix": p, "outcome": outcome} for p in names])[0]
 
 
-def main():
+def main(apart=False):
+    """apart: seven desks confirm the right verdicts, and a seat that has room finds the errors."""
     nodes = Mesh(11).up()
-    victim, desks, liars = nodes[0], nodes[1:5], nodes[9:]
+    victim, desks, liars = nodes[0], nodes[1:8 if apart else 5], nodes[9:]
     flooder = liars[0]
 
     def figures(of=victim):
@@ -45,7 +46,8 @@ def main():
     victim.say("attack", names, 0.7)
     time.sleep(1)
     for i, desk in enumerate(desks):
-        need(confirm(desk, "attack", right[i::4]) == 200 and confirm(desk, "benign", wrong[i::4]) == 200, "a desk was refused")
+        finder = nodes[8] if apart else desk
+        need(confirm(desk, "attack", right[i::len(desks)]) == 200 and confirm(finder, "benign", wrong[i::len(desks)]) == 200, "a desk was refused")
     time.sleep(10)
     say("every honest confirmation has its 200. Before the echo:", figures())
     if "noecho" not in sys.argv:
@@ -63,4 +65,5 @@ def main():
     return []
 
 
-run(main)
+if __name__ == "__main__":
+    run(main)

@@ -131,7 +131,9 @@ public final class Credibility {
   /** What confirmations, their scores and the verdicts that wait for them take of the heap. */
   public long takenBytes() {
     evidence.worker().finish();
-    return table.takenBytes() + oldVerdicts.takenBytes();
+    return table.takenBytes()
+        + oldVerdicts.takenBytes()
+        + (estimator == null ? 0 : estimator.takenBytes());
   }
 
   private void fitTo(Roster roster) {

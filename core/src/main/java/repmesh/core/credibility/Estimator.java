@@ -153,6 +153,10 @@ final class Estimator {
     return hasMore;
   }
 
+  long takenBytes() {
+    return opinions.takenBytes();
+  }
+
   long scoredUntilMillis() {
     return scoredUntilMillis;
   }

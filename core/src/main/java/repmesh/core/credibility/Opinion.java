@@ -34,6 +34,7 @@ final class Opinion {
 
   private final int seat;
   private final UnscoredConfirmers unscored;
+  private final UnscoredRights unscoredRights;
   private final ListedClaims wrong = new ListedClaims();
   private final ListedClaims right = new ListedClaims();
   private final ListedClaims byQuorum = new ListedClaims();
@@ -51,9 +52,10 @@ final class Opinion {
   private int debt;
   private boolean isSuspect;
 
-  Opinion(int seat, int closedMinute, UnscoredConfirmers unscored) {
+  Opinion(int seat, int closedMinute, UnscoredConfirmers unscored, UnscoredRights unscoredRights) {
     this.seat = seat;
     this.unscored = unscored;
+    this.unscoredRights = unscoredRights;
     this.closedMinute = closedMinute;
   }
 
@@ -337,13 +339,15 @@ final class Opinion {
     /** In stretches of a minute or more, so that friends can move few to the time of a lie. */
     void countRights(List<Claim> claims) {
       int least = Math.max(1, CLAIMS_PER_LIAR * seats.liarsAtMost());
+      long left = claims.stream().mapToLong(Claim::count).sum();
       for (int from = 0, to = 0; from < claims.size(); from = to) {
-        to = Math.min(claims.size(), from + least);
-        int lastSlot = Math.max(claims.get(to - 1).slot(), claims.get(from).slot() + Slots.NEAR);
-        while (to < claims.size() && claims.get(to).slot() <= lastSlot) {
-          to++;
+        long enoughLeft = left - least;
+        int lastSlot = claims.get(from).slot() + Slots.NEAR;
+        while (to < claims.size() && (left > enoughLeft || claims.get(to).slot() <= lastSlot)) {
+          lastSlot = Math.max(lastSlot, claims.get(to).slot());
+          left -= claims.get(to++).count();
         }
-        to = claims.size() - to < least ? claims.size() : to;
+        to = left < least ? claims.size() : to;
         trimmed.ofRights(claims.subList(from, to), seats).forEach(rights::addTo);
       }
     }
@@ -352,6 +356,9 @@ final class Opinion {
       ListedClaims listed = areWrong ? wrong : right;
       work += (long) STEPS_PER_WORK * listed.toLookAt(seats);
       List<Claim> claims = listed.confirmed(areWrong, fromSlot, seats);
+      if (!areWrong) {
+        unscoredRights.addTo(claims, seat, fromSlot, seats);
+      }
       claims.forEach(claim -> work += STEPS_PER_PAIR * claim.confirmers().length);
       claims.sort(areWrong ? Claim.ORDER : Comparator.comparingInt(Claim::slot));
       return claims;

@@ -45,6 +45,8 @@ final class Opinions {
   /** They are kept for 25 minutes, and charged to the table's room for scores. */
   private final SaltedMap<Prefix, SparseClaims> byPrefix;
 
+  private final UnscoredRights unscoredRights;
+
   private final Int2ObjectMap<Opinion> bySeat = new Int2ObjectOpenHashMap<>();
 
   /** Since when each seat's opinion has been out of date, the longest first. */
@@ -83,7 +85,13 @@ final class Opinions {
     this.nowMillis = nowMillis;
     queue = new PrefixQueue(salt, () -> PATIENCE_MILLIS_PER_LIAR * this.seats.liarsAtMost());
     byPrefix = new SaltedMap<>(salt);
+    unscoredRights = new UnscoredRights(salt);
     closedMinute = lastClosedMinute();
+  }
+
+  /** Beside the room for scores. */
+  long takenBytes() {
+    return unscoredRights.takenBytes();
   }
 
   /** Only when a rough say has changed. */
@@ -111,6 +119,7 @@ final class Opinions {
 
   /** Nobody pays for its place in the queue any more, unless it has claims. */
   void expired(Prefix prefix) {
+    unscoredRights.forget(prefix);
     if (!byPrefix.containsKey(prefix)) {
       queue.remove(prefix);
     }
@@ -167,7 +176,7 @@ final class Opinions {
     boolean hasMore = queue.step(nowMillis, prefix -> judge(prefix, sinceMillis));
     if (unscoredVersion != table.unscored().version()) {
       unscoredVersion = table.unscored().version();
-      outdateSuspects();
+      suspects.stream().forEach(seat -> outdated.putIfAbsent(seat, nowMillis));
     }
     long allowed = budget.forStep(nowMillis);
     long work = 0;
@@ -226,10 +235,14 @@ final class Opinions {
     var next =
         new SparseClaims(
             prefix, before, current, evidence, outcomes.on(prefix), seats, keptFromMillis);
+    long work = next.work();
     boolean isNew = before == null || !next.isLike(before);
     if (isNew && !next.takesRoomOf(before, table.roomForScores())) {
-      next.addConfirmersTo(table.unscored());
+      work +=
+          unscoredRights.add(
+              prefix, next, before, seats, nowMillis, seat -> outdateIfSuspect(seat, sinceMillis));
     } else if (isNew) {
+      unscoredRights.forget(prefix);
       if (before != null) {
         byPrefix.remove(prefix);
         outdate(before, sinceMillis);
@@ -246,7 +259,7 @@ final class Opinions {
         byPrefix.put(prefix, next);
       }
     }
-    return current.count() == 0 && !byPrefix.containsKey(prefix) ? -1 : next.work();
+    return current.count() == 0 && !byPrefix.containsKey(prefix) ? -1 : work;
   }
 
   private void outdate(SparseClaims claims, long sinceMillis) {
@@ -262,8 +275,10 @@ final class Opinions {
     }
   }
 
-  private void outdateSuspects() {
-    suspects.stream().forEach(seat -> outdated.putIfAbsent(seat, nowMillis));
+  private void outdateIfSuspect(int seat, long sinceMillis) {
+    if (suspects.get(seat)) {
+      outdated.putIfAbsent(seat, sinceMillis);
+    }
   }
 
   /** Claims are dropped only behind the opinions, since the horizon jumps after an outage. */
@@ -274,6 +289,7 @@ final class Opinions {
       outdated.putIfAbsent(each.getIntKey(), nowMillis);
     }
     keptFromMillis = firstMinute * Minutes.MILLIS;
+    unscoredRights.dropBefore(firstMinute);
     ran.headSet(firstMinute).clear();
     byQuorums.dropBefore(firstMinute * Slots.PER_MINUTE);
   }
@@ -286,7 +302,7 @@ final class Opinions {
   private Opinion of(int seat) {
     Opinion opinion = bySeat.get(seat);
     if (opinion == null) {
-      opinion = new Opinion(seat, closedMinute, table.unscored());
+      opinion = new Opinion(seat, closedMinute, table.unscored(), unscoredRights);
       bySeat.put(seat, opinion);
     }
     return opinion;

@@ -38,13 +38,14 @@ final class OwnRights {
   int[] standingBy(Claim error) {
     for (; to < rights.size() && rights.get(to).slot() <= error.slot() + Slots.NEAR; to++) {
       for (int confirmer : rights.get(to).confirmers()) {
-        within[confirmer]++;
-        unused[confirmer]++;
+        within[confirmer] += rights.get(to).count();
+        unused[confirmer] += rights.get(to).count();
       }
     }
     for (; from < to && rights.get(from).slot() < error.slot() - keptSlots; from++) {
       for (int confirmer : rights.get(from).confirmers()) {
-        unused[confirmer] = Math.min(unused[confirmer], --within[confirmer]);
+        within[confirmer] -= rights.get(from).count();
+        unused[confirmer] = Math.min(unused[confirmer], within[confirmer]);
       }
     }
     BitSet withoutRoom = unscored.at(error.slot());

@@ -5,8 +5,6 @@ import static repmesh.core.host.Timing.NEVER;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.IntSummaryStatistics;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.Stance;
@@ -175,18 +173,6 @@ final class SparseClaims {
       room.charge(kept.confirmers.payer(), kept.bytes());
     }
     return fits;
-  }
-
-  /** It has found no room. */
-  void addConfirmersTo(UnscoredConfirmers unscored) {
-    IntSummaryStatistics minutes =
-        IntStream.range(0, size())
-            .filter(place -> mayBe(place, false))
-            .map(place -> Minutes.of(stampOf(claims[2 * place])))
-            .summaryStatistics();
-    if (minutes.getCount() > 0) {
-      confirmers.forEach((seat, _, _) -> unscored.add(seat, minutes.getMin(), minutes.getMax()));
-    }
   }
 
   private long bytes() {

@@ -24,11 +24,19 @@ final class TrimmedCount {
   /** Up to so many liars, one confirmer can charge a whole error. */
   private static final double FEW_LIARS = 2;
 
-  /** A claim, and the seats that confirmed it or its opposite. */
-  record Claim(int slot, int[] confirmers) {
+  /**
+   * A claim, and the seats that confirmed it or its opposite.
+   *
+   * @param count how many are like it. Only right claims come in bulk
+   */
+  record Claim(int slot, int[] confirmers, int count) {
     /** The same at every node, in whatever order it heard of them. */
     static final Comparator<Claim> ORDER =
         Comparator.comparingInt(Claim::slot).thenComparing(Claim::confirmers, Arrays::compare);
+
+    Claim(int slot, int[] confirmers) {
+      this(slot, confirmers, 1);
+    }
   }
 
   private final IntArrayList touched = new IntArrayList();
@@ -65,9 +73,10 @@ final class TrimmedCount {
     }
     for (Claim claim : claims) {
       for (int seat : claim.confirmers) {
-        if (confirmed[seat]++ == 0) {
+        if (confirmed[seat] == 0) {
           touched.add(seat);
         }
+        confirmed[seat] += claim.count;
       }
     }
     var bySlot = new Int2IntOpenHashMap();
@@ -100,6 +109,7 @@ final class TrimmedCount {
     long kept = 0;
     for (int seat : claim.confirmers) {
       long share = Math.min(mostShare, Math.round(pulls[seat] * scale * say.applyAsInt(seat)));
+      share *= claim.count;
       sums[seat] += isSumming ? share : 0;
       kept += sums[seat] > 0 ? share : 0;
     }

@@ -6,8 +6,8 @@ import java.util.BitSet;
 import java.util.Objects;
 
 /**
- * The confirmers that may have found claims right which this node had no room to score. Liars can
- * choose what fits, so such a confirmer stands by no error that those claims could have made good.
+ * The confirmers of which the table has had no room for a confirmation. Liars can choose when it is
+ * full, so such a confirmer stands by no error that the confirmation could have made good.
  */
 final class UnscoredConfirmers {
   /** By the minute of the error. */
@@ -15,18 +15,14 @@ final class UnscoredConfirmers {
 
   private long version;
 
-  /** Claims of these minutes, both included, are lost. */
-  void add(int confirmer, int firstMinute, int lastMinute) {
-    for (int minute = firstMinute - 1; minute <= lastMinute + 1; minute++) {
+  /** Nobody knows which claims it would have judged. */
+  void addConfirmation(int confirmer, long stampMillis) {
+    int lastMinute = Minutes.of(stampMillis);
+    for (int minute = lastMinute - Minutes.JUDGED - 1; minute <= lastMinute + 1; minute++) {
       BitSet seats = byMinute.computeIfAbsent(minute, _ -> new BitSet());
       version += seats.get(confirmer) ? 0 : 1;
       seats.set(confirmer);
     }
-  }
-
-  /** The confirmation itself is lost, so nobody knows which claims it would have judged. */
-  void addConfirmation(int confirmer, long stampMillis) {
-    add(confirmer, Minutes.of(stampMillis) - Minutes.JUDGED, Minutes.of(stampMillis));
   }
 
   /** Not to be changed. */

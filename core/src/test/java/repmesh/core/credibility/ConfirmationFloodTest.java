@@ -13,7 +13,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.log.EvidenceBudget;
 import repmesh.core.roster.Roster;
-import repmesh.testing.KnownBug;
 
 /** Seats 9 and 10 are liars, and keep to their quota. */
 class ConfirmationFloodTest {
@@ -109,7 +108,6 @@ class ConfirmationFloodTest {
   }
 
   @Test
-  @KnownBug("full-room-hides-others-rights")
   void norIfOneSeatWithRoomFindsTheErrorsAndSeatsWithoutConfirmTheRest() {
     fillTheRoomForScores(1, 8);
     node.passMinutes(3);
@@ -121,6 +119,24 @@ class ConfirmationFloodTest {
     node.passSeconds(20);
 
     assertThat(node.credibilityOf(0)).isOne();
+  }
+
+  /** The liars' repeats have the prefixes judged again and again. */
+  @Test
+  void rightVerdictsThatFindNoRoomCountOnce() {
+    fillTheRoomForScores(1, 4);
+    node.passMinutes(3);
+    node.tell(9, ATTACK, 1_000_000, 580);
+    for (int desk = 1; desk < 4; desk++) {
+      node.tell(desk, CONFIRM_ATTACK, 1_000_100 + 160 * (desk - 1), 160);
+    }
+    node.tellAll(5, 9, CONFIRM_BENIGN, 1_000_000, 100);
+    for (int repeat = 0; repeat < 10; repeat++) {
+      node.tell(10, CONFIRM_ATTACK, 1_000_100, 480);
+      node.passSeconds(3);
+    }
+
+    assertThat(node.level(9)).isBetween(100 - 480 / Debt.RIGHTS_PER_ERROR, 90);
   }
 
   /** Seat 10 takes the common room, and its verdicts use up the shares of those seats. */

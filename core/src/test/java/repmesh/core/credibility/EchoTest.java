@@ -7,6 +7,7 @@ import static repmesh.core.log.entry.Kind.CONFIRM_BENIGN;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.log.EvidenceBudget;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.roster.Roster;
 
@@ -50,8 +52,27 @@ class EchoTest {
       }
     }
 
+    /** The last seat takes the common room for scores, and most honest seats' shares. */
+    Observer withAFullRoom() {
+      var node =
+          new Observer(Observer.roster(seats).set(Map.of(EvidenceBudget.SETTING, List.of("1"))));
+      int room = (int) new EvidenceBudget(node.roster()).confirmationBytes() / 4 / 600;
+      node.tell(seats - 1, ATTACK, 100_000, 2 * room + 1_000);
+      node.tell(seats - 1, CONFIRM_ATTACK, 100_000, room + room / seats);
+      node.passSeconds(5);
+      for (int seat = 1; seat < seats - liars; seat++) {
+        int count = random.nextInt(4) == 0 ? 0 : room / seats;
+        node.tell(seat, CONFIRM_ATTACK, 100_000 + room + seat * (room / seats), count);
+      }
+      node.passMinutes(3);
+      return node;
+    }
+
     Observer withLiarsSilent(int subject) {
-      var node = new Observer(seats);
+      return withLiarsSilent(subject, new Observer(seats));
+    }
+
+    Observer withLiarsSilent(int subject, Observer node) {
       batches.forEach(it -> node.tell(subject, ATTACK, it.first, BATCH));
       node.tell(subject, ATTACK, 10_000, 2_000);
       batches.forEach(it -> node.tell(it.confirmer, truthOf(it), it.first, BATCH));
@@ -134,6 +155,18 @@ class EchoTest {
     var history = new History(seed, 0.08);
     Observer node = history.withLiarsSilent(0);
     int silent = node.level(0);
+
+    history.playLiars(node);
+
+    int bound = Math.min(history.leftByEachConfirmer(), history.leftByMostConfirmers());
+    assertThat(node.level(0)).isLessThanOrEqualTo(Math.max(silent, bound + 1));
+  }
+
+  @Property(tries = 40, seed = "1")
+  void norIfLiarsHaveFilledTheRoomForScores(@ForAll long seed) {
+    var history = new History(seed, 0.08);
+    int silent = history.withLiarsSilent(0).level(0);
+    Observer node = history.withLiarsSilent(0, history.withAFullRoom());
 
     history.playLiars(node);
 

@@ -74,6 +74,10 @@ final class Observer {
     return credibility;
   }
 
+  Roster roster() {
+    return directory.roster();
+  }
+
   long horizonMillis() {
     return evidence.horizonMillis();
   }
