@@ -62,7 +62,7 @@ Three more were not built:
 - To hold it only while in a minority passes the test, but a bare majority is `stale` too. So is a neighbour that had the page when the cut began.
 - A page could carry only a confirmation's hash, to be opened by a fresh node. That cures it, but takes a new format of pages, and a second round of copies before the 200.
 
-The confirmation appears either way, and its client was told that the outcome is unknown.
+The confirmation appears either way, and its client was told that the outcome is unknown. [Later](bugs/stale-publishes.md) the node stopped signing what is posted after the cut began.
 
 ## upgrade-losses
 

@@ -7,7 +7,9 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.gossip.PagePace;
@@ -28,6 +30,9 @@ import repmesh.core.time.MeshClock;
 /**
  * Turns requests into pages. A request is queued, then signed, then answered. Until it is signed it
  * can be refused. After that it will appear, so the only answers are its numbers and "unknown".
+ *
+ * <p>A node is still fresh in the first seconds of a cut, and a signed page cannot be held back. So
+ * a confirmation is signed only once W seats have been heard from since it was posted.
  */
 final class Author {
   /** A stamp may run so far ahead of the mesh's time, which is well within what readers take. */
@@ -43,6 +48,7 @@ final class Author {
   private final Acknowledgements acknowledgements;
   private final Supplier<Sections> sections;
   private final BooleanSupplier isFresh;
+  private final LongSupplier heardMillis;
   private final PostQueue queue;
   private final Backpressure backpressure;
   private final PagePace pace;
@@ -66,7 +72,8 @@ final class Author {
       FormerRequests formerRequests,
       Consumer<List<Entry>> signing,
       Supplier<Sections> sections,
-      BooleanSupplier isFresh) {
+      BooleanSupplier isFresh,
+      LongSupplier heardMillis) {
     this.self = self;
     this.signatures = signatures;
     this.membership = membership;
@@ -82,6 +89,7 @@ final class Author {
     this.signing = signing;
     this.sections = sections;
     this.isFresh = isFresh;
+    this.heardMillis = heardMillis;
   }
 
   /** {@code knowsLog} is false while the log may have pages, and so keys, that this node lacks. */
@@ -94,12 +102,16 @@ final class Author {
       return;
     }
     boolean mayAppear = post.key() != null && (!knowsLog || queue.hasTryOf(post));
-    long waitMillis =
-        allowanceWaitMillis(nextStampMillis(), queue.entries() + post.entries().size());
+    int entries = queue.entries() + queue.heldEntries() + post.entries().size();
+    long waitMillis = allowanceWaitMillis(nextStampMillis(), entries);
     if (post.confirms() && !isFresh.getAsBoolean()) {
       post.answer(new Outcome.NotFresh(mayAppear));
     } else if (waitMillis <= 0 && canBeScored && queue.hasRoomFor(post) && keepsUpWith(post)) {
-      queue.add(post);
+      if (post.confirms()) {
+        queue.hold(post, clock.nowMillis());
+      } else {
+        queue.add(post);
+      }
     } else if (mayAppear) {
       post.answer(new Outcome.NotDurable("too many entries are waiting for a page"));
     } else if (waitMillis > 0) {
@@ -119,10 +131,15 @@ final class Author {
     return Math.max(0, file.tail().last().stampMillis() - clock.nowMillis() - AHEAD_MILLIS);
   }
 
-  /** Gives up the requests that have waited too long, and leaves them to be answered. */
-  List<Post> expire() {
+  /** Returns the requests that have waited too long, and leaves them to be answered. */
+  List<Post> tick(boolean knowsLog) {
     long uptimeMillis = clock.uptimeMillis();
-    return queue.remove(post -> post.hasTimedOut(uptimeMillis));
+    refuseConfirmationsUnlessFresh(knowsLog);
+    queue.release(heardMillis.getAsLong(), post -> hasLogged(post.key()), uptimeMillis);
+    return Stream.concat(
+            queue.remove(post -> post.hasTimedOut(uptimeMillis)).stream(),
+            queue.timeOutHeld(uptimeMillis).stream())
+        .toList();
   }
 
   /** Signs a page if one is due, and returns the uptime at which one may be. */
@@ -133,14 +150,18 @@ final class Author {
     }
     if (clock.uptimeMillis() >= pageDueMillis()) {
       pageMillis = clock.uptimeMillis();
-      if (!isFresh.getAsBoolean()) {
-        queue.remove(Post::confirms).stream()
-            .filter(post -> !joinsEarlierTry(post))
-            .forEach(post -> post.answer(new Outcome.NotFresh(false)));
-      }
+      refuseConfirmationsUnlessFresh(true);
       makePage();
     }
     return pageDueMillis();
+  }
+
+  private void refuseConfirmationsUnlessFresh(boolean knowsLog) {
+    if (!isFresh.getAsBoolean()) {
+      queue.removeConfirmations().stream()
+          .filter(post -> !joinsEarlierTry(post))
+          .forEach(post -> post.answer(new Outcome.NotFresh(post.key() != null && !knowsLog)));
+    }
   }
 
   private boolean keepsUpWith(Post post) {

@@ -17,6 +17,7 @@ record Post(
     boolean mayPrecedeKey,
     boolean confirms,
     long arrivedMillis,
+    long deadlineMillis,
     Consumer<Outcome> done) {
   /** Under the five seconds that the API promises, by more than a tick. */
   static final long TIMEOUT_MILLIS = 4_500;
@@ -33,11 +34,23 @@ record Post(
         key != null && !key.startsWith(ownId),
         entries.stream().anyMatch(entry -> !entry.kind().isVerdict()),
         uptimeMillis,
+        uptimeMillis + TIMEOUT_MILLIS,
         done);
   }
 
   boolean hasTimedOut(long uptimeMillis) {
-    return uptimeMillis - arrivedMillis >= TIMEOUT_MILLIS;
+    return uptimeMillis >= deadlineMillis;
+  }
+
+  /** Its wait so far was no sign of a backlog. */
+  Post arrivingAt(long uptimeMillis) {
+    long untilMillis = Math.min(deadlineMillis, uptimeMillis + TIMEOUT_MILLIS);
+    return new Post(entries, key, mayPrecedeKey, confirms, uptimeMillis, untilMillis, done);
+  }
+
+  /** Its client has been told that the outcome is unknown. */
+  Post answered() {
+    return new Post(entries, key, mayPrecedeKey, confirms, arrivedMillis, Long.MAX_VALUE, _ -> {});
   }
 
   void answer(Outcome outcome) {

@@ -94,6 +94,7 @@ public final class Replication {
       Diagnostics diagnostics,
       Supplier<Sections> sections,
       BooleanSupplier isFresh,
+      LongSupplier heardMillis,
       BooleanSupplier isOverloaded,
       IntPredicate evidenceAdmits,
       PagePace pace,
@@ -203,7 +204,8 @@ public final class Replication {
             formerRequests,
             signing,
             sections,
-            isFresh);
+            isFresh,
+            heardMillis);
   }
 
   /** Logs the entries, whole or not at all. Answers once, within 5 s. */
@@ -395,7 +397,7 @@ public final class Replication {
     archivedElsewhere.save();
     file.requests()
         .rebuild(pages, this::isArchived, file.tail().last(), file.synced().number(), isRestLost);
-    List<Post> late = new ArrayList<>(author.expire());
+    List<Post> late = new ArrayList<>(author.tick(knowsLog()));
     late.addAll(acknowledgements.expire(clock.uptimeMillis()));
     if (!late.isEmpty()) {
       String reason = Objects.requireNonNullElse(obstacle(), "the disks or the links are too slow");

@@ -14,25 +14,79 @@ import repmesh.core.log.entry.Kind;
 import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestNode;
+import repmesh.testing.KnownBug;
 
 /** What a node says or reads reaches the tallies late. */
 class LateWordsTest {
-  @Test
-  void aStaleNodePassesOnTheConfirmationThatItSignedWhileFreshAndSignsNoOther() {
+  /** The node is still fresh then. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000, 6_000})
+  void aConfirmationThatIsPostedInACutIsNeverSigned(int afterMillis) {
     var story = new Story(7, 1);
-    story.block(0, 2);
+    TestNode author = story.mesh.node(6);
     story.mesh.cut(seat -> seat == 6);
-    story.say(Kind.CONFIRM_ATTACK, TARGET, 6, 7);
+    story.mesh.run(afterMillis);
+    Ring.require(Story.isFresh(author), "it is still fresh");
+
+    List<Outcome> answer = author.post("key", Story.verdict(Kind.CONFIRM_ATTACK, TARGET));
+    story.mesh.run(5_000);
+    assertThat(answer).singleElement().isNotInstanceOf(Outcome.Acknowledged.class);
+    story.mesh.run(35_000);
+    assertThat(author.post("key", Story.verdict(Kind.CONFIRM_ATTACK, TARGET)))
+        .containsExactly(new Outcome.NotFresh(false));
+    story.mesh.cut(seat -> seat >= 5);
+    story.mesh.run(10_000);
+    story.mesh.heal();
+    story.awaitReady();
+    story.mesh.run(5_000);
+
+    assertThat(story.mesh.nodes()).allMatch(node -> node.core().lastPage(6).number() == 0);
+  }
+
+  @Test
+  void verdictsPassAConfirmationThatWaitsAndItsRetriesAreLoggedOnce() {
+    var story = new Story(7, 1);
+    TestNode author = story.mesh.node(6);
+    story.mesh.filter((_, to, _) -> to != 6);
+    List<Outcome> first = author.post("key", Story.verdict(Kind.CONFIRM_ATTACK, TARGET));
+    author.post(null, Story.verdict(Kind.ATTACK, TARGET));
+    story.mesh.run(5_000);
+    assertThat(first).singleElement().isInstanceOf(Outcome.NotDurable.class);
+    assertThat(author.post("key", Story.verdict(Kind.CONFIRM_BENIGN, TARGET)))
+        .containsExactly(new Outcome.KeyReused());
+
+    story.mesh.filter((_, _, _) -> true);
+    List<Outcome> retry = author.post("key", Story.verdict(Kind.CONFIRM_ATTACK, TARGET));
+    story.mesh.run(5_000);
+
+    assertThat(retry).containsExactly(new Outcome.Acknowledged(2, 2, false));
+    assertThat(story.mesh.node(0).core().lastPage(6).number()).isEqualTo(2);
+  }
+
+  @Test
+  @KnownBug("stale-publishes")
+  void norDoesOneLeaveThatWasPostedBeforeTheCutAndSignedAsItBegan() {
+    Story story = confirmAsACutBegins();
     story.mesh.run(40_000);
-    List<Outcome> refused =
-        story.mesh.node(6).post(null, Story.verdict(Kind.CONFIRM_BENIGN, TARGET));
 
     story.mesh.cut(seat -> seat >= 5);
     story.mesh.run(10_000);
 
     Ring.require(!Story.isFresh(story.mesh.node(6)), "it is still stale");
+    assertThat(story.mesh.node(5).core().lastPage(6).number()).isZero();
+  }
+
+  @Test
+  void butItSignsNoOther() {
+    Story story = confirmAsACutBegins();
+    story.mesh.run(40_000);
+
+    List<Outcome> refused =
+        story.mesh.node(6).post(null, Story.verdict(Kind.CONFIRM_BENIGN, TARGET));
+    story.mesh.cut(seat -> seat >= 5);
+    story.mesh.run(10_000);
+
     assertThat(refused).singleElement().isInstanceOf(Outcome.NotFresh.class);
-    assertThat(story.mesh.node(5).core().lastPage(6).number()).isOne();
     assertThat(story.mesh.node(6).core().lastPage(6).number()).isOne();
   }
 
@@ -54,11 +108,20 @@ class LateWordsTest {
     assertThat(answer).singleElement().isInstanceOf(Outcome.Acknowledged.class);
   }
 
-  private static Story confirmAsACutBeginsAndReturnTo(int seats) {
+  private static Story confirmAsACutBegins() {
     var story = new Story(7, 1);
     story.block(0, 2);
-    story.mesh.cut(seat -> seat == 6);
+    story.mesh.filter((from, _, _) -> from != 6);
     story.say(Kind.CONFIRM_ATTACK, TARGET, 6, 7);
+    story.mesh.run(Timing.SPREAD_MILLIS);
+    story.mesh.filter((_, _, _) -> true);
+    story.mesh.cut(seat -> seat == 6);
+    Ring.require(story.mesh.node(6).core().lastPage(6).number() == 1, "it is signed");
+    return story;
+  }
+
+  private static Story confirmAsACutBeginsAndReturnTo(int seats) {
+    Story story = confirmAsACutBegins();
     story.mesh.nodes().subList(0, 7 - seats).forEach(TestNode::kill);
     story.mesh.run(40_000);
     story.mesh.heal();

@@ -175,8 +175,10 @@ class PostingTest {
   @Test
   void aStaleNodeSignsNoConfirmation() {
     TestMesh mesh = TestMesh.ready(5, 6);
-    mesh.cut(seat -> seat == 0);
+    mesh.filter((from, _, _) -> from != 0);
     assertThat(post(mesh, 0, "signed", confirmation(1))).isInstanceOf(Outcome.NotDurable.class);
+    mesh.filter((_, _, _) -> true);
+    mesh.cut(seat -> seat == 0);
     mesh.await(31_000, () -> mesh.node(0).core().condition() != Condition.FRESH);
 
     assertThat(post(mesh, 0, "signed", confirmation(1))).isEqualTo(new Outcome.NotFresh(true));
@@ -209,7 +211,11 @@ class PostingTest {
     TestMesh mesh = TestMesh.ready(5, 6);
     mesh.filter((_, _, frame) -> MessageType.of(frame) != MessageType.ECHO);
     List<Outcome> outcome = mesh.node(0).post(null, confirmation(1));
-    mesh.run(4);
+    for (int millis = 0;
+        millis < 2_000 && mesh.node(0).core().lastPage(0).number() == 0;
+        millis++) {
+      mesh.run(1);
+    }
     mesh.node(0).stepClock(60_000);
 
     assertThat(Writes.answer(mesh, outcome)).isInstanceOf(Outcome.NotDurable.class);

@@ -125,6 +125,7 @@ class StartTest {
     TestMesh mesh = TestMesh.ready(7, 1);
     mesh.filter((_, _, frame) -> !is(MessageType.RECEIPT, frame));
     mesh.node(0).post(null, confirmation(1));
+    mesh.await(2_000, () -> mesh.node(0).core().lastPage(0).number() == 1);
     mesh.run(200);
     mesh.nodes().forEach(TestNode::kill);
     // It hears no heartbeat, and so stays stale.
