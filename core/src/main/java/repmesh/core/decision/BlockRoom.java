@@ -104,8 +104,11 @@ public final class BlockRoom {
     return cost <= burst() / 2;
   }
 
+  /** One verdict is always a small request, however small the room. */
   private double burst() {
-    return bytesPerMilli * Timing.PROMISE_MILLIS;
+    return bytesPerMilli == 0
+        ? 0
+        : Math.max(bytesPerMilli * Timing.PROMISE_MILLIS, 2 * NEW_PREFIX_BYTES);
   }
 
   private int bytesOf(Entry entry, long nowMillis) {
