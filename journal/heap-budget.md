@@ -57,7 +57,7 @@ Ten times the load at which refusals begin was not run.
 
 ## What is left
 
-- **The recount ignores the budget.** It restores the verdicts of every quorum that was dropped, so top-ups beyond the heap only come a life later: `BlockMemoryTest.theRecountOfThoseBlocksFillsNoHeapEither`. A recount that pauses while blocks take two thirds of the heap was tried. Each node slices the prefixes by its own salt, so each stopped with other quorums, few could be certified, and the repeated claims filled the heap instead. A cure needs all nodes to stop at the same prefixes, or admission to count what liars could top up.
+- The recount ignored the budget. That is [fixed](bugs/recount-overfills-heap.md), by a full node that finds no more quorums after all.
 - Claims stay in the heap for 73 minutes. They are counted, so 400,000 attackers that are renewed every minute would fill the default room. They could be served from the disk, which has them twice.
 - Liars can still pad each of their claims with 32 KiB, which is about 100 MB in 73 minutes.
 - The byte counts are constants. Nothing fails if a class grows.

@@ -424,6 +424,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [full-node-dies-at-start](full-node-dies-at-start.md)
 - [A policy full of changes refused the allow of everything](full-of-copies-refuses-emergency.md)
 - [A full policy refused the runbook's emergency steps](full-policy-bars-emergency.md)
+- [With the room for scores full, other seats' right findings were lost](full-room-hides-others-rights.md)
 - [With the room for scores full, liars chose what was scored](full-room-scores-only-errors.md)
 - [full-table-stops-late-scoring](full-table-stops-late-scoring.md)
 - [future-stamp-holds-sweep](future-stamp-holds-sweep.md)
@@ -526,6 +527,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [A flow that moved to another router was not counted for two minutes](moved-flow-waits.md)
 - [mtr-is-a-scan](mtr-is-a-scan.md)
 - [narrow-detour](narrow-detour.md)
+- [Near the end of a small room, single verdicts got 429 for hours](nearly-full-room.md)
 - [negative-count-of-ended-blocks](negative-count-of-ended-blocks.md)
 - [network-called-allowed](network-called-allowed.md)
 - [never-fresh](never-fresh.md)
@@ -652,6 +654,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [The old machine's backup undid a rebuilt node's allowlist](rebuilt-then-backup-loses-allows.md)
 - [recalled-quorum-escapes-a-pause](recalled-quorum-escapes-a-pause.md)
 - [recalled-vote-takes-any-origin](recalled-vote-takes-any-origin.md)
+- [Liars' top-ups filled the heap through the recount](recount-overfills-heap.md)
 - [`recover` was taken with nobody in reach](recover-alone-not-refused.md)
 - [`recover` did nothing](recover-does-nothing.md)
 - [A recovered mesh could not end a read](recovered-mesh-reads-503.md)
@@ -663,6 +666,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [A renewed outcome did not name its first signers](renew-hides-signers.md)
 - [A renewal ended entries that the clocks disputed](renewal-ends-disputed-entries.md)
 - [A renewal hid what a stolen key had signed](renewal-launders-theft.md)
+- [A fork undid a queued renewal, and older clears lifted the block](renewal-lost.md)
 - [renewal-opens-a-pause](renewal-opens-a-pause.md)
 - [renewal-undoes-removal](renewal-undoes-removal.md)
 - [renewals-lost](renewals-lost.md)
@@ -781,6 +785,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [stale-in-a-cut-after-restart](stale-in-a-cut-after-restart.md)
 - [stale-node-voids-policy](stale-node-voids-policy.md)
 - [stale-policy-passes-for-empty](stale-policy-passes-for-empty.md)
+- [A stale node passed on a confirmation that was posted in its cut](stale-publishes.md)
 - [stale-sampling-rate](stale-sampling-rate.md)
 - [stall-in-repair-ends-writes: a stall of 8 s during repair ended all writes until a restart](stall-in-repair-ends-writes.md)
 - [stand-in-loses-events](stand-in-loses-events.md)
@@ -857,6 +862,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [vote-drip](vote-drip.md)
 - [waiting-clears-delay-lifts](waiting-clears-delay-lifts.md)
 - [waiting-lift-forgotten](waiting-lift-forgotten.md)
+- [Accusations that were lives apart held a lift back for good](waiting-lift-never-ends.md)
 - [waiting-lift](waiting-lift.md)
 - [waiting-verdicts-undo-a-lift](waiting-verdicts-undo-a-lift.md)
 - [weightless-seats-certify](weightless-seats-certify.md)

@@ -12,22 +12,27 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.evidence.Stance;
 import repmesh.core.host.Every;
 import repmesh.core.host.Timing;
+import repmesh.core.log.PackedEntries;
+import repmesh.core.log.entry.Entry;
+import repmesh.core.log.entry.Kind;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.policy.Interventions;
 import repmesh.core.table.CompactMap;
 import repmesh.core.table.KeyWalk;
 import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedSet;
 import repmesh.core.time.MeshClock;
 
 /**
  * The attack quorums that this node's evidence shows and no certificate does. A prefix is in one of
- * three states. Its alert in the evidence is on only in the first, or while its quorum is lifted:
+ * three states. Its alert in the evidence is on only in the first, while its quorum is lifted, or
+ * while a renewal has yet to outdate a clear:
  *
  * <pre>
  * nothing new   --a quorum that makes a block-->             due
  * any           --the first quorum after a lift-->           due
  * nothing new   --a newer quorum of a certified block-->     renewal
- * renewal       --clears, a fall, or it can wait no more-->  due
+ * renewal       --a quorum of clears, or it cannot wait-->   due
  * due           --an older quorum is certified-->            renewal
  * due, renewal  --certified, outdone, or no longer there-->  nothing new
  * </pre>
@@ -60,6 +65,9 @@ public final class FoundAttacks {
   /** So many of the newest go ahead of a backlog that would fill the claim. */
   private static final int NEWEST_PER_CLAIM = Claim.MAX_FINDINGS / 8;
 
+  /** Liars can clear every block, so the renewals that go ahead have a bound, and are never due. */
+  private static final int CONTESTED_PER_CLAIM = 1_024;
+
   /** An honest renewal falls short only by the verdicts that came while its claim travelled. */
   private static final int GAIN_PER_SHORTFALL = 16;
 
@@ -74,6 +82,12 @@ public final class FoundAttacks {
   private final Consumer<Prefix> changed;
   private final CompactMap<Prefix, Found> due;
   private final CompactMap<Prefix, Found> renewals;
+
+  /** The renewals that outdate a clear. A fork would undo them, and let liars top that clear up. */
+  private final SaltedSet<Prefix> contested;
+
+  /** The other renewals on which a clear has been heard since their last review. */
+  private final SaltedSet<Prefix> cleared;
 
   /** Far more often than a renewal may wait, and at once after a pause. */
   private final Every queueReviews = new Every(Timing.PROMISE_MILLIS);
@@ -111,6 +125,8 @@ public final class FoundAttacks {
     this.changed = changed;
     this.due = new CompactMap<>(salt);
     this.renewals = new CompactMap<>(salt);
+    contested = new SaltedSet<>(salt);
+    cleared = new SaltedSet<>(salt);
     dueWalk = new KeyWalk<>(due);
     queueWalk = new KeyWalk<>(renewals);
     refreshWalks = List.of(new KeyWalk<>(due), new KeyWalk<>(renewals));
@@ -236,6 +252,21 @@ public final class FoundAttacks {
     }
   }
 
+  /** Clears that are no quorum raise no alert. */
+  void heard(List<Entry> entries) {
+    if (renewals.isEmpty()) {
+      return;
+    }
+    PackedEntries packed = PackedEntries.of(entries);
+    for (int i = 0; i < packed.size(); i++) {
+      Kind kind = packed.kind(i);
+      if ((kind == Kind.CLEAR || kind == Kind.CONFIRM_BENIGN)
+          && renewals.containsKey(packed.prefix(i))) {
+        cleared.add(packed.prefix(i));
+      }
+    }
+  }
+
   /** The evidence has raised its alert. */
   void alerted(Prefix prefix, long quorumMillis) {
     saved.foundAgain(prefix, quorumMillis);
@@ -278,6 +309,10 @@ public final class FoundAttacks {
       firstEndMillis = Long.MAX_VALUE;
       dueWalk.ask();
     }
+    for (int left = tallies.reviewsPerTick() * TALLY_WORK; left > 0 && !cleared.isEmpty(); left--) {
+      Prefix prefix = cleared.removeFirst();
+      reviewClears(prefix, waitingMillis(prefix));
+    }
     // The queue holds no watermark back, and stands still while the mesh does.
     if (queueReviews.isDue(clock.nowMillis())) {
       if (oldRenewals().findAny().isPresent()) {
@@ -297,16 +332,21 @@ public final class FoundAttacks {
     return dueWalk.hasMore() || queueWalk.hasMore();
   }
 
-  /** What is due, and then the renewals whose turn it is. */
+  /** What is due, the renewals that are contested, and then those whose turn it is. */
   Stream<Finding> toClaim() {
     int most = Claim.MAX_FINDINGS / 2;
     long share = Math.clamp(oldRenewals().limit(most).count(), pace().leastPerClaim(), most);
-    renewals.keySet().stream().limit(share).toList().forEach(this::refresh);
+    renewalsToClaim(share).toList().forEach(this::refresh);
     if (dueWalk.hasMore() || mayOriginsMove()) {
       dueToClaim().toList().forEach(this::review);
     }
-    return Stream.concat(dueToClaim(), renewals.keySet().stream().limit(share))
-        .map(this::findingOf);
+    return Stream.concat(dueToClaim(), renewalsToClaim(share)).map(this::findingOf);
+  }
+
+  private Stream<Prefix> renewalsToClaim(long share) {
+    return Stream.concat(
+            contested.stream().limit(CONTESTED_PER_CLAIM), renewals.keySet().stream().limit(share))
+        .distinct();
   }
 
   private Stream<Prefix> dueToClaim() {
@@ -523,10 +563,11 @@ public final class FoundAttacks {
       due.remove(prefix);
       renewals.put(
           prefix, renewals.getOrDefault(prefix, found).with(quorumMillis, origin, weighing));
-    } else if (isRenewal && quorumMillis <= stepMillis) {
+      reviewClears(prefix, newestMillis);
+    } else if (isRenewal && quorumMillis <= stepMillis && !outdatesAClear(prefix, quorumMillis)) {
       drop(prefix, Math.max(talliedMillis, stepMillis));
     } else {
-      renewals.remove(prefix);
+      unqueue(prefix);
       due.put(prefix, found);
       noteLapseOf(prefix, found);
     }
@@ -534,6 +575,30 @@ public final class FoundAttacks {
       tallies.alertAfter(prefix, Stance.ATTACK, liftedMillis);
     }
     changed.accept(prefix);
+  }
+
+  /** Of a renewal. The evidence is known to have a quorum of that time. */
+  private void reviewClears(Prefix prefix, long talliedMillis) {
+    long clearMillis = tallies.firstOpenClearMillis(prefix);
+    if (clearMillis != NEVER && clearMillis <= waitingMillis(prefix)) {
+      contested.add(prefix);
+      return;
+    }
+    contested.remove(prefix);
+    if (clearMillis != NEVER) {
+      tallies.alertAfter(prefix, Stance.ATTACK, Math.max(talliedMillis, clearMillis - 1));
+    }
+  }
+
+  private boolean outdatesAClear(Prefix prefix, long quorumMillis) {
+    long clearMillis = tallies.firstOpenClearMillis(prefix);
+    return clearMillis != NEVER && clearMillis <= quorumMillis;
+  }
+
+  private boolean unqueue(Prefix prefix) {
+    contested.remove(prefix);
+    cleared.remove(prefix);
+    return renewals.remove(prefix) != null;
   }
 
   /** That quorum, or an uncertified one from before a shorter span. The newer is found again. */
@@ -587,7 +652,7 @@ public final class FoundAttacks {
   }
 
   private void drop(Prefix prefix, long alertAfterMillis) {
-    boolean wasFound = due.remove(prefix) != null || renewals.remove(prefix) != null;
+    boolean wasFound = due.remove(prefix) != null || unqueue(prefix);
     tallies.alertAfter(prefix, Stance.ATTACK, alertAfterMillis);
     if (wasFound) {
       changed.accept(prefix);

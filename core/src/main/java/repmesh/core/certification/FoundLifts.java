@@ -109,6 +109,10 @@ public final class FoundLifts {
         && (lift.newerAccusers < tallies.weights().findBar() || lift.reviewedMillis < usualMillis);
   }
 
+  boolean has(Prefix prefix) {
+    return lifts.containsKey(prefix);
+  }
+
   int count() {
     return lifts.size();
   }
@@ -458,8 +462,10 @@ public final class FoundLifts {
     return new LiftEvidence(clearers, accusers(prefix, lift), inReach, clock.nowMillis());
   }
 
+  /** Those of a renewal that the clears may have been topped up to hide. They never expire. */
   private Int2IntMap accusers(Prefix prefix, Lift lift) {
-    Int2IntMap accusers = tallies.accusersSince(prefix, lift.quorumMillis);
+    Int2IntMap accusers =
+        tallies.accusers(prefix, stamp -> stamp >= lift.quorumMillis && isEarly(lift, stamp));
     if (lift.copy != null) {
       lift.copy
           .accusers()
@@ -468,15 +474,36 @@ public final class FoundLifts {
     return accusers;
   }
 
+  private boolean isEarly(Lift lift, long millis) {
+    return millis <= lift.seenMillis || tallies.isWithinALife(lift.quorumMillis, millis);
+  }
+
+  /** Accusations that are over a life apart make no quorum, so later ones count apart. */
+  private Against against(Prefix prefix, Lift lift, long enough) {
+    Against early = against(accusers(prefix, lift), lift, enough);
+    if (early.outOfReach == 0) {
+      // No log can hide anything, so the tally decides while it has all their verdicts.
+      return lift.copy != null || tallies.hasExpired(lift.quorumMillis)
+          ? early
+          : new Against(Math.min(early.accusers, tallies.weights().findBar() - 1), 0);
+    }
+    if (isEarly(lift, clock.nowMillis()) || early.accusers + early.outOfReach >= enough) {
+      return early;
+    }
+    Int2IntMap live =
+        tallies.accusers(prefix, stamp -> stamp >= lift.quorumMillis && !tallies.isTooLate(stamp));
+    Against late = against(live, lift, enough);
+    return late.accusers + late.outOfReach > early.accusers + early.outOfReach ? late : early;
+  }
+
   /**
    * A log must reach past the moment at which the clears were complete here. Merely recent would
    * not do: liars could top up old clears in the first seconds of a cut that hides a renewal.
    *
-   * @param enough the count stops there
+   * @param enough the count stops there, once a log is out of reach
    */
-  private Against against(Prefix prefix, Lift lift, long enough) {
+  private Against against(Int2IntMap accused, Lift lift, long enough) {
     Weights weights = tallies.weights();
-    Int2IntMap accused = accusers(prefix, lift);
     long accusers = 0;
     long outOfReach = 0;
     for (Reporter seat : weights.roster().seats()) {
@@ -486,7 +513,7 @@ public final class FoundLifts {
       } else {
         accusers += weight * accused.get(seat.number());
       }
-      if (accusers + outOfReach >= enough) {
+      if (outOfReach > 0 && accusers + outOfReach >= enough) {
         break;
       }
     }

@@ -26,6 +26,7 @@ final class OwnFindings {
   private final CertifiedHistory history;
   private final Freshness freshness;
   private final ClaimPace pace;
+  private final QuorumLimit limit;
   private final Membership membership;
 
   OwnFindings(
@@ -38,6 +39,7 @@ final class OwnFindings {
       CertifiedHistory history,
       Freshness freshness,
       ClaimPace pace,
+      QuorumLimit limit,
       Membership membership) {
     this.attacks = attacks;
     this.lifts = lifts;
@@ -48,6 +50,7 @@ final class OwnFindings {
     this.history = history;
     this.freshness = freshness;
     this.pace = pace;
+    this.limit = limit;
     this.membership = membership;
   }
 
@@ -153,6 +156,7 @@ final class OwnFindings {
           (quorum.millis() <= inherited.millisOf(quorum.prefix(), quorum.stance())
                   && !quorum.origin().isStated())
               || (!awaitsWeights(turnMillis)
+                  && limit.mayEndorse(quorum.prefix())
                   && (quorum.stance() == Stance.ATTACK
                       ? attacks.bearsOut(quorum, turnMillis)
                       : lifts.bearsOut(quorum.prefix(), quorum.millis())));

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.Stance;
 import repmesh.core.evidence.Weights;
@@ -107,6 +108,11 @@ final class Tallies {
     return evidence.attackCompletedMillis(prefix, fromMillis, weights, bar);
   }
 
+  /** The stamp of the first clear that is newer than the certified attack, or NEVER. */
+  long firstOpenClearMillis(Prefix prefix) {
+    return evidence.firstClearMillis(prefix, certified.of(prefix).attackMillis() + 1, weights);
+  }
+
   /** The evidence has just raised its alert for an attack quorum of that time. */
   void foundAttack(Prefix prefix, long quorumMillis) {
     recent.add(prefix, quorumMillis, evidence.newestAttackMillis(prefix), evidence.overdrafts());
@@ -136,22 +142,23 @@ final class Tallies {
     return evidence.quorumMillis(prefix, Stance.CLEAR, weights(), weights().withoutLiarsBar());
   }
 
-  /** The highest confidence of each reporter that has accused the prefix since then. */
-  Int2IntMap accusersSince(Prefix prefix, long sinceMillis) {
-    return reporters(prefix, Stance.ATTACK, sinceMillis, Long.MAX_VALUE);
+  /** The highest confidence of each reporter that has accused the prefix at such a time. */
+  Int2IntMap accusers(Prefix prefix, LongPredicate stamps) {
+    return reporters(prefix, Stance.ATTACK, stamps);
   }
 
   /** The same of those whose clears count toward a quorum of that time. */
   Int2IntMap clearersFrom(Prefix prefix, long quorumMillis) {
-    return reporters(prefix, Stance.CLEAR, quorumMillis, quorumMillis + rules.lifeMillis());
+    return reporters(
+        prefix, Stance.CLEAR, stamp -> stamp >= quorumMillis && isWithinALife(quorumMillis, stamp));
   }
 
-  private Int2IntMap reporters(Prefix prefix, Stance side, long sinceMillis, long untilMillis) {
+  private Int2IntMap reporters(Prefix prefix, Stance side, LongPredicate stamps) {
     var reporters = new Int2IntOpenHashMap();
     evidence.forEachKeptVerdict(
         prefix,
         (reporter, stance, confidence, stampMillis) -> {
-          if (stance == side && stampMillis >= sinceMillis && stampMillis < untilMillis) {
+          if (stance == side && stamps.test(stampMillis)) {
             reporters.mergeInt(reporter, confidence, Math::max);
           }
         });

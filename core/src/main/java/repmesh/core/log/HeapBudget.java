@@ -27,11 +27,22 @@ public final class HeapBudget {
   /** What a node keeps of its own sensor's accusation of a prefix. */
   public static final int ACCUSATION_BYTES = 176;
 
+  /** The heap on a machine of 1 GiB. */
+  private static final long LEAST_USUAL_BYTES = 768L << 20;
+
   private HeapBudget() {}
 
   /** With less, a node of that roster does not start. */
   public static long leastHeapBytes(EvidenceBudget budget) {
     return heapFor(budget.bytes());
+  }
+
+  /**
+   * The heap that a node with this one may assume of all. Where the roster states little, honest
+   * posts on their way can overrun the room by far, so it also counts on the least usual machine.
+   */
+  public static long commonHeapBytes(EvidenceBudget budget, long heapBytes) {
+    return Math.min(heapBytes, Math.max(leastHeapBytes(budget), LEAST_USUAL_BYTES));
   }
 
   /** The least heap that has so much room for evidence. */

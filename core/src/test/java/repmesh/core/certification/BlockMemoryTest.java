@@ -23,7 +23,6 @@ import repmesh.core.roster.Rules;
 import repmesh.core.testing.Bursts;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
-import repmesh.testing.KnownBug;
 
 class BlockMemoryTest {
   private static final Rules SHORT_RULES = new Rules(0.21, 20_000, 280_000);
@@ -98,16 +97,47 @@ class BlockMemoryTest {
   }
 
   @Test
-  @KnownBug("recount-overfills-heap")
   void theRecountOfThoseBlocksFillsNoHeapEither() {
     var _ = topUp(6 << 20, new Rules(0.21, 40_000, 140_000), 25_000, 120_000);
+  }
+
+  @Test
+  void blocksThatDoNotFitKeepTheMeshStaleUntilTheyWouldHaveEndedAlsoThroughARestart() {
+    var rules = new Rules(0.21, 40_000, 140_000);
+    TestMesh mesh = topUp(6 << 20, rules, 25_000, 60_000);
+    List<TestNode> honest = mesh.nodes().subList(0, 5);
+    mesh.nodes().forEach(TestNode::cutPower);
+    mesh.nodes().forEach(TestNode::start);
+
+    for (int second = 0; second < 100; second++) {
+      mesh.run(1_000);
+      assertThat(honest).noneMatch(Story::isFresh).allMatch(node -> takenBytes(node) < 6 << 20);
+    }
+
+    mesh.awaitAll(rules.spanMillis(), Story::isFresh);
+    mesh.awaitAll(3 * rules.spanMillis(), node -> node.core().blockMemoryShare() < 0.1);
+    assertThat(isTaken(mesh, 0, Kind.ATTACK, List.of(Story.TARGET))).isTrue();
+    assertThat(isTaken(mesh, 1, Kind.ATTACK, List.of(Story.TARGET))).isTrue();
+    mesh.awaitAll(10_000, Story::blocks);
+  }
+
+  @Test
+  void onceThereIsRoomTheRecountBringsThemAll() {
+    TestMesh mesh = topUp(6 << 20, new Rules(0.21, 40_000, 600_000), 25_000, 120_000);
+    assertThat(mesh.node(0).core().decisions().blocks()).hasSizeLessThan(accused);
+    assertThat(mesh.node(0).core().unreadyReason()).contains("evidence_mib");
+
+    mesh.nodes().forEach(node -> SmallEvidence.storeOf(node.core()).fitIn(64 << 20));
+
+    mesh.awaitAll(20_000, Story::isFresh);
+    assertThat(mesh.nodes()).allMatch(node -> node.core().decisions().blocks().size() == accused);
   }
 
   /**
    * Five seats accuse too weakly to block. The sixth has a large heap, so it refuses nothing, as a
    * liar would not. No other heap may fill while it tops them up, or for so long afterwards.
    */
-  private static TestMesh topUp(long heapBytes, Rules rules, int count, long afterMillis) {
+  private TestMesh topUp(long heapBytes, Rules rules, int count, long afterMillis) {
     var story = new Story(6, 1, rules);
     TestMesh mesh = story.mesh;
     List<TestNode> honest = IntStream.range(0, 5).mapToObj(mesh::node).toList();
@@ -120,7 +150,7 @@ class BlockMemoryTest {
       mesh.run(200);
     }
     for (int at = 0; at < all.size(); at += 1_000) {
-      var _ = isTaken(mesh, 5, Kind.ATTACK, all.subList(at, at + 1_000));
+      accused += isTaken(mesh, 5, Kind.ATTACK, all.subList(at, at + 1_000)) ? 1_000 : 0;
       mesh.run(200);
       assertThat(honest).allMatch(node -> takenBytes(node) < heapBytes);
     }

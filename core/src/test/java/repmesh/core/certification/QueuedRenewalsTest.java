@@ -98,6 +98,36 @@ class QueuedRenewalsTest {
     assertThat(story.mesh.node(4).changes()).noneMatch(it -> it.from() == State.BLOCK);
   }
 
+  /**
+   * Seat 10 helps to renew the block after an honest clear, and forks three seconds later. Seat 9
+   * then tops the clear up. The clear is heard before an earlier renewal is queued, or after.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRenewalThatOutdatesAClearGoesAheadOfTheQueue(boolean isQueuedFirst) {
+    var story = new Story(11, 1);
+    mesh = story.mesh;
+    List<Prefix> others = Bursts.prefixes(0, 5_000);
+    Bursts.post(mesh, Kind.ATTACK, Entry.CERTAIN, others, 0, 1, 2);
+    story.block(0, 3);
+    mesh.run(3_000);
+    Bursts.post(mesh, Kind.ATTACK, Entry.CERTAIN, others, 0, 1, 2);
+    story.say(Kind.ATTACK, Story.TARGET, 0, isQueuedFirst ? 3 : 0);
+    mesh.run(1_000);
+    story.say(Kind.CLEAR, Story.TARGET, 3, 5);
+    story.say(Kind.ATTACK, Story.TARGET, 0, 2);
+    story.say(Kind.ATTACK, Story.TARGET, 10, 11);
+    mesh.run(3_000);
+
+    story
+        .capture(10)
+        .show(_ -> true, mesh.nowMillis(), Story.verdict(Kind.ATTACK, Story.prefix(1)));
+    story.say(Kind.CLEAR, Story.TARGET, 9, 10);
+
+    story.always(10_000, Story::blocks);
+    assertThat(mesh.node(0).core().credibility().standings().getLast().share()).isZero();
+  }
+
   private Map<Prefix, Long> endsAt(int seat) {
     return mesh.node(seat).core().decisions().blocksAllowedOrNot().stream()
         .collect(Collectors.toMap(Block::prefix, Block::untilMillis));
