@@ -6,9 +6,9 @@
 
 **Cause.** `fresh` rests on heartbeats that are up to 9.5 s old, and a page that is signed [cannot be held back](../blocks-left-open.md#stale-publishes).
 
-**Fix.** `Author` signs a confirmation only once W seats' heartbeats are newer than its post. So one that is posted after a cut began is never signed during it, and is dropped when the node turns stale. Verdicts pass the confirmations that wait. One that times out keeps waiting, or a node that reads heartbeats 5 s late could never confirm. Nothing that is sent has changed.
+**Fix.** `Author` signs a confirmation only once W seats' heartbeats are newer than its post. So one that is posted after a cut began is never signed during it, and is dropped when the node turns stale. Verdicts pass the confirmations that wait. One that times out keeps waiting until it is 10 s old, or a node that reads heartbeats 5 s late could never confirm. Nothing that is sent has changed.
 
-**What it costs.** COST
+**What it costs.** A confirmation waits for the next heartbeats, up to 0.75 s and a tick more, and so does a lift that needs a `benign` one. Over slow links it waits for one more trip.
 
 ## What is left
 

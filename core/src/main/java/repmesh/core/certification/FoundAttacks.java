@@ -79,6 +79,7 @@ public final class FoundAttacks {
   private final RecalledVotes recalled;
   private final SavedAttacks saved;
   private final MeshClock clock;
+  private final Salt salt;
   private final Consumer<Prefix> changed;
   private final CompactMap<Prefix, Found> due;
   private final CompactMap<Prefix, Found> renewals;
@@ -122,6 +123,7 @@ public final class FoundAttacks {
     this.recalled = recalled;
     this.saved = saved;
     this.clock = clock;
+    this.salt = salt;
     this.changed = changed;
     this.due = new CompactMap<>(salt);
     this.renewals = new CompactMap<>(salt);
@@ -344,9 +346,9 @@ public final class FoundAttacks {
   }
 
   private Stream<Prefix> renewalsToClaim(long share) {
+    var first = new SaltedSet<>(contested.stream().limit(CONTESTED_PER_CLAIM).toList(), salt);
     return Stream.concat(
-            contested.stream().limit(CONTESTED_PER_CLAIM), renewals.keySet().stream().limit(share))
-        .distinct();
+        first.stream(), renewals.keySet().stream().limit(share).filter(it -> !first.contains(it)));
   }
 
   private Stream<Prefix> dueToClaim() {

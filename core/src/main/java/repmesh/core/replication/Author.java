@@ -9,7 +9,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.gossip.PagePace;
@@ -132,36 +131,32 @@ final class Author {
   }
 
   /** Returns the requests that have waited too long, and leaves them to be answered. */
-  List<Post> tick(boolean knowsLog) {
+  List<Post> tick() {
     long uptimeMillis = clock.uptimeMillis();
-    refuseConfirmationsUnlessFresh(knowsLog);
+    List<Post> late = new ArrayList<>(queue.timeOutHeld(uptimeMillis));
     queue.release(heardMillis.getAsLong(), post -> hasLogged(post.key()), uptimeMillis);
-    return Stream.concat(
-            queue.remove(post -> post.hasTimedOut(uptimeMillis)).stream(),
-            queue.timeOutHeld(uptimeMillis).stream())
-        .toList();
+    late.addAll(queue.remove(post -> post.hasTimedOut(uptimeMillis)));
+    return late;
   }
 
   /** Signs a page if one is due, and returns the uptime at which one may be. */
   long poll() {
     backpressure.stored(rounds.storedEntries(), clock.uptimeMillis());
+    boolean isDue =
+        queue.entries() > 0 && !file.isSaving() && clock.uptimeMillis() >= pageDueMillis();
+    if ((isDue || queue.heldEntries() > 0) && !isFresh.getAsBoolean()) {
+      queue.removeConfirmations().stream()
+          .filter(post -> !joinsEarlierTry(post))
+          .forEach(post -> post.answer(new Outcome.NotFresh(false)));
+    }
     if (queue.entries() == 0 || file.isSaving()) {
       return Long.MAX_VALUE;
     }
-    if (clock.uptimeMillis() >= pageDueMillis()) {
+    if (isDue) {
       pageMillis = clock.uptimeMillis();
-      refuseConfirmationsUnlessFresh(true);
       makePage();
     }
     return pageDueMillis();
-  }
-
-  private void refuseConfirmationsUnlessFresh(boolean knowsLog) {
-    if (!isFresh.getAsBoolean()) {
-      queue.removeConfirmations().stream()
-          .filter(post -> !joinsEarlierTry(post))
-          .forEach(post -> post.answer(new Outcome.NotFresh(post.key() != null && !knowsLog)));
-    }
   }
 
   private boolean keepsUpWith(Post post) {

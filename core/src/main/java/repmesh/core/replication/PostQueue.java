@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Timing;
 import repmesh.core.log.PageHeader;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.RequestKey;
@@ -85,7 +86,10 @@ final class PostQueue {
         .forEach(post -> add(post.arrivingAt(uptimeMillis)));
   }
 
-  /** Returns those that are to be answered now. They stay, or a late mesh could never confirm. */
+  /**
+   * Returns those that are to be answered now. They stay for as long as a fresh node may have to
+   * wait, or a late mesh could never confirm.
+   */
   List<Post> timeOutHeld(long uptimeMillis) {
     var late = new ArrayList<Post>();
     for (int left = held.size(); left > 0; left--) {
@@ -96,6 +100,7 @@ final class PostQueue {
       }
       held.add(each);
     }
+    var _ = removeHeld(it -> uptimeMillis - it.post.arrivedMillis() > Timing.PROMISE_MILLIS);
     return late;
   }
 

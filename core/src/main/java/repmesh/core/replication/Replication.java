@@ -397,7 +397,7 @@ public final class Replication {
     archivedElsewhere.save();
     file.requests()
         .rebuild(pages, this::isArchived, file.tail().last(), file.synced().number(), isRestLost);
-    List<Post> late = new ArrayList<>(author.tick(knowsLog()));
+    List<Post> late = new ArrayList<>(author.tick());
     late.addAll(acknowledgements.expire(clock.uptimeMillis()));
     if (!late.isEmpty()) {
       String reason = Objects.requireNonNullElse(obstacle(), "the disks or the links are too slow");

@@ -160,7 +160,7 @@ class CrashAfterAFallTest {
                   .map(it -> Entry.confirmation(it, false))
                   .toList()));
     }
-    mesh.pass(400);
+    assertThat(mesh.await(() -> answers.stream().noneMatch(List::isEmpty), 2_000)).isTrue();
     assertThat(answers).allMatch(it -> it.getFirst() instanceof Outcome.Acknowledged);
   }
 

@@ -111,7 +111,10 @@ class StaleConfirmationTest {
     List<Entry> log = ((Reading.Entries) readings.getFirst()).entries();
     assertThat(log)
         .hasSize(
-            posted + (int) confirmations.stream().filter(it -> !it.equals(NOTHING_LOGGED)).count());
+            posted
+                + (int)
+                    confirmations.stream().filter(Outcome.Acknowledged.class::isInstance).count());
+    assertThat(confirmations).hasSize(posted);
     verdicts.forEach((index, outcome) -> {
       long seq = log.indexOf(verdict(index)) + 1L;
       assertThat(outcome).isEqualTo(new Outcome.Acknowledged(seq, seq));
@@ -123,8 +126,10 @@ class StaleConfirmationTest {
   }
 
   private Runnable cutWithASignedPage(Way way) {
-    Runnable heal = mesh.cut(List.of(author), way);
+    Runnable unmute = mesh.cut(List.of(author), Way.OUT);
     assertThat(mesh.post(author, BENIGN, "key")).isInstanceOf(Outcome.NotDurable.class);
+    Runnable heal = mesh.cut(List.of(author), way);
+    unmute.run();
     return heal;
   }
 

@@ -20,6 +20,7 @@ import repmesh.core.wire.MessageType;
 import repmesh.lab.scenario.ScriptedMesh;
 import repmesh.lab.scenario.Tampering;
 import repmesh.lab.sim.world.SimulatedMachine;
+import repmesh.lab.sim.world.SimulatedNetwork.Way;
 
 /** Pages that were under way as a cut or a crash came. */
 class WaitingPagesTest {
@@ -163,7 +164,9 @@ class WaitingPagesTest {
 
   @Test
   void aStaleNodeTakesVerdictsThoughItsLastPageConfirmed() {
-    cutWithASignedPage(3, CONFIRMATION).run();
+    Runnable heal = mesh.cut(mesh.seats(0, 3), Way.OUT);
+    assertThat(mesh.post(author, CONFIRMATION, "key")).isInstanceOf(Outcome.NotDurable.class);
+    heal.run();
     mesh.seats(0, 7).forEach(SimulatedMachine::kill);
     mesh.start(mesh.seats(0, 4));
     mesh.seats(4, 6).forEach(SimulatedMachine::start);
