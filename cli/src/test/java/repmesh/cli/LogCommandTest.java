@@ -25,6 +25,15 @@ import tools.jackson.databind.json.JsonMapper;
 /** Against a stand-in for a node, which can give the first entry of a log but not the second. */
 class LogCommandTest {
   private static final String ID = "ab".repeat(32);
+  private static final Ed25519 SIGNER = Ed25519.generate();
+  private static final Roster FIRST =
+      Roster.found(
+          new Charter("test", List.of(SIGNER.key()), 1),
+          Stream.of("liar", "b", "c")
+              .map(name ->
+                  new Roster.Applicant(Ed25519.generate().key(), name, name, name + ":7401"))
+              .toList());
+  private static final String OLD_ID = FIRST.rows().getFirst().key().toString();
 
   @Test
   void theEntriesBeforeOneThatNobodyHoldsAreShownAndTheCommandFails() throws IOException {
@@ -85,22 +94,9 @@ class LogCommandTest {
 
   @Test
   void aSearchByNameCoversTheSeatsEarlierKeys() throws IOException {
-    Ed25519 signer = Ed25519.generate();
-    Roster first =
-        Roster.found(
-            new Charter("test", List.of(signer.key()), 1),
-            Stream.of("liar", "b", "c")
-                .map(name ->
-                    new Roster.Applicant(Ed25519.generate().key(), name, name, name + ":7401"))
-                .toList());
-    String old = first.rows().getFirst().key().toString();
-    Roster next = first.rotate("liar", Ed25519.generate().key());
     HttpServer node =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     node.createContext("/", LogCommandTest::answer);
-    node.createContext(
-        "/v1/roster",
-        call -> send(call, 200, RosterFile.format(SignedRoster.unsigned(next).signedBy(signer))));
     node.createContext(
         "/v1/logs/",
         call ->
@@ -108,7 +104,7 @@ class LogCommandTest {
                 call,
                 200,
                 "{'complete':true,'entries':[{'seq':%d,'outcome':'attack','prefix':'192.0.2.0/24'}]}"
-                    .formatted(call.getRequestURI().getPath().contains(old) ? 9 : 1)));
+                    .formatted(call.getRequestURI().getPath().contains(OLD_ID) ? 9 : 1)));
     node.start();
     try {
       String api = "--api=http://127.0.0.1:" + node.getAddress().getPort();
@@ -116,7 +112,26 @@ class LogCommandTest {
 
       var found = JsonMapper.shared().readTree(run.succeeds().out());
       assertThat(found.findValuesAsString("seq")).containsExactly("9", "1");
-      assertThat(found.at("/entries/0/reporter").asString()).isEqualTo(old);
+      assertThat(found.at("/entries/0/reporter").asString()).isEqualTo(OLD_ID);
+    } finally {
+      node.stop(0);
+    }
+  }
+
+  @Test
+  void aWholeLogByNameNamesThem() throws IOException {
+    HttpServer node =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext("/", LogCommandTest::answer);
+    node.createContext("/v1/logs/", call -> send(call, 200, "{'entries':[]}"));
+    node.start();
+    try {
+      String api = "--api=http://127.0.0.1:" + node.getAddress().getPort();
+      Run run = repmesh("log", "liar", "--all", "--json", api, "--token=token").succeeds();
+
+      assertThat(JsonMapper.shared().readTree(run.out()).at("/earlier_keys/0").asString(""))
+          .isEqualTo(OLD_ID);
+      assertThat(run.err()).contains("repmesh log " + OLD_ID + " --all");
     } finally {
       node.stop(0);
     }
@@ -124,7 +139,10 @@ class LogCommandTest {
 
   private static void answer(HttpExchange call) throws IOException {
     String target = call.getRequestURI().toString();
-    if (!target.startsWith("/v1/logs/")) {
+    if (target.equals("/v1/roster")) {
+      Roster next = FIRST.rotate("liar", Ed25519.generate().key());
+      send(call, 200, RosterFile.format(SignedRoster.unsigned(next).signedBy(SIGNER)));
+    } else if (!target.startsWith("/v1/logs/")) {
       send(
           call,
           200,

@@ -165,6 +165,7 @@ public final class LogCommand implements Callable<Integer> {
     if (first > asked) {
       leftOut("\"expired_through\":" + expiredThrough, "up to " + expiredThrough);
     }
+    List<String> earlierKeys = all ? earlierKeys() : List.of();
     out.print(heading(id));
     try (var progress = new Progress("entries", command.commandLine().getErr())) {
       long shown = 0;
@@ -182,17 +183,25 @@ public final class LogCommand implements Callable<Integer> {
     } catch (IOException | RuntimeException failure) {
       throw endIn(failure, out);
     }
-    end("", out);
+    end(
+        earlierKeys.isEmpty()
+            ? ""
+            : ",\"earlier_keys\":" + JsonMapper.shared().writeValueAsString(earlierKeys),
+        out);
+    for (String key : earlierKeys) {
+      command
+          .commandLine()
+          .getErr()
+          .printf("This seat had an earlier key; `repmesh log %s --all` shows its entries.%n", key);
+    }
   }
 
-  /** A name stands for all of its seat's keys, oldest first. */
-  private List<String> logsToSearch(String id) throws IOException, InterruptedException {
+  /** A name stands for all of its seat's keys. These are the retired ones, oldest first. */
+  private List<String> earlierKeys() throws IOException, InterruptedException {
     String name = who != null ? who : node.getJson("/v1/status").required("name").asString();
-    return Stream.concat(
-            RosterFile.parse(node.get("/v1/roster")).roster().rows().stream()
-                .filter(row -> row.retired() && row.name().equals(name))
-                .map(row -> row.key().toString()),
-            Stream.of(id))
+    return RosterFile.parse(node.get("/v1/roster")).roster().rows().stream()
+        .filter(row -> row.retired() && row.name().equals(name))
+        .map(row -> row.key().toString())
         .toList();
   }
 
@@ -206,7 +215,7 @@ public final class LogCommand implements Callable<Integer> {
         "?limit=%d%s%s"
             .formatted(
                 Math.min(most, BATCH), prefix == null ? "" : "&prefix=" + prefix, times.query());
-    Iterator<String> logs = logsToSearch(id).iterator();
+    Iterator<String> logs = Stream.concat(earlierKeys().stream(), Stream.of(id)).iterator();
     String log = logs.next();
     JsonNode found = node.getJson("/v1/logs/" + log + query);
     out.print(heading(id));
