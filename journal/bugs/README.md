@@ -505,6 +505,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [local-frees-early](local-frees-early.md)
 - [local-outlives-clears](local-outlives-clears.md)
 - [log-all-ends-early: `log --all` exited 0 with a third of a log](log-all-ends-early.md)
+- [log-all-omits-earlier-keys](log-all-omits-earlier-keys.md)
 - [A search by name missed what a seat's earlier keys had said](log-prefix-after-rotate.md)
 - [log-tail-is-head: `log` showed the first entries in place of the last](log-tail-is-head.md)
 - [long-absent-seat-stops-start](long-absent-seat-stops-start.md)
@@ -694,6 +695,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [restart-gives-old-until](restart-gives-old-until.md)
 - [restart-in-a-cut-drops-blocks](restart-in-a-cut-drops-blocks.md)
 - [restart-in-burst-runs-out-of-memory](restart-in-burst-runs-out-of-memory.md)
+- [restart-lacks-watches: a restarted node denied watches, and did not say `partial`](restart-lacks-watches.md)
 - [restart-sweeps-too-soon](restart-sweeps-too-soon.md)
 - [restart-takes-untold-for-told](restart-takes-untold-for-told.md)
 - [restart-unmarks-waiting-lift](restart-unmarks-waiting-lift.md)
@@ -852,6 +854,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [An upgrade shortened blocks](upgrade-shortens-blocks.md)
 - [An upgrade after new keys waited for every seat](upgrade-stale-after-new-keys.md)
 - [upgrade-stays-stale: no way out for a block that came during the stop](upgrade-stays-stale.md)
+- [upgrade-suspends-retention](upgrade-suspends-retention.md)
 - [use-window-forgets](use-window-forgets.md)
 - [verify-ignores-threshold](verify-ignores-threshold.md)
 - [verify-skips-a-mark](verify-skips-a-mark.md)

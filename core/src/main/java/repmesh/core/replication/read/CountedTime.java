@@ -26,6 +26,12 @@ final class CountedTime {
     return lastMillis;
   }
 
+  /** Comes before the first reading, and takes that span as counted. */
+  void assume(long fromMillis, long lengthMillis) {
+    gaps.add(new Gap(fromMillis, fromMillis));
+    lastMillis = fromMillis + lengthMillis;
+  }
+
   void count(long nowMillis, long uptimeMillis) {
     long gapMillis = nowMillis - lastMillis - Math.max(0, uptimeMillis - lastUptimeMillis);
     lastMillis = nowMillis;

@@ -77,6 +77,9 @@ final class Expiry {
       latestMillis = in.number();
       followedVersion = in.number();
       counted.read(in);
+    } else if (beforeMillis > 0 && keptMillis() != LogRetention.FOR_GOOD) {
+      // An earlier release had aged all up to then, and deletion goes on from there.
+      counted.assume(beforeMillis, keptMillis());
     }
   }
 

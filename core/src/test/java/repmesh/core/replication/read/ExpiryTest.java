@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.bytes.ByteWriter;
 import repmesh.core.credibility.LateOutcome;
 import repmesh.core.decision.state.State;
 import repmesh.core.evidence.Stance;
@@ -37,6 +38,7 @@ import repmesh.core.testing.Attacks;
 import repmesh.core.testing.TestMesh;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
+import repmesh.testing.KnownBug;
 
 /** Log 0 begins with entries 1 to 10, a page each. Among seven seats, most hold it. */
 class ExpiryTest {
@@ -288,6 +290,36 @@ class ExpiryTest {
     mesh.run(25 * MINUTE);
     assertHold(1, 10);
     assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 10));
+  }
+
+  @Test
+  @KnownBug("expired-by-a-wrong-date")
+  void norDoesItMakeSearchesCallThemExpired() {
+    keepFor("30");
+    restartAll(900 * DAY);
+    mesh.run(EXPIRY_MILLIS);
+
+    assertThat(mesh.node(0).core().expiredBeforeMillis()).isLessThan(TestMesh.START_MILLIS);
+  }
+
+  /** Earlier releases saved only the time before which they had let all expire. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 900 * DAY})
+  void anUpgradedNodeGoesOnWhereItLeftOffWhateverTheDate(long downMillis) {
+    keepFor("0.02");
+    mesh.run(20 * MINUTE);
+    for (TestNode node : mesh.nodes()) {
+      long beforeMillis = node.core().expiredBeforeMillis();
+      node.kill();
+      node.besideKey().save("expired-before", ByteWriter.encode(out -> out.number(beforeMillis)));
+      node.stepClock(downMillis);
+    }
+    mesh.nodes().forEach(TestNode::start);
+
+    mesh.run(6 * MINUTE);
+    assertHold(1, 10);
+    mesh.run(6 * MINUTE);
+    assertHold(10, 10);
   }
 
   @Test
