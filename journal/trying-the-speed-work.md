@@ -21,7 +21,7 @@ A model that wrote none of the code had 45 minutes and four shared cores, with r
 
 Each was seen once.
 
-- **late-node-drops-local.** A `stale` node, about 30 s behind, dropped its `local` for 3.6 s on an old lift, while the mesh's later block stood. By reading, `PooledBlocks.fallsShortOf` leaves `local` out of the guard, as it did before. A liar who withholds the later block might prolong that.
+- **late-node-drops-local.** A `stale` node, about 30 s behind, dropped its `local` for 3.6 s on an old lift, while the mesh's later block stood. By reading, `PooledBlocks.fallsShortOf` leaves `local` out of the guard, as it did before. A liar who withholds the later block might prolong that. [It is fixed](bugs/late-node-drops-local.md).
 - With about 20 nodes on four cores, one was still `stale` 60 s after a power cut of all. Alone, three rounds took 14 to 17 s.
 - **retired-accuser-completes-a-block** came from the test suite, at `f19a2808`: `simulate --nodes 6 --seeds 32`. Two seats accused a prefix, 20.8% in all. Half the seats then lost power, and a roster that retires one accuser was published. Ten seconds later a `stale` node said `block`. [The judge was wrong](bugs/retired-accuser-completes-a-block.md).
 - `overload` seeds 7900339 and 7900471 still failed at `f19a2808`. In the first a guest's post is refused, and in the second a roster waits with exactly W seats up, one of them wiped.

@@ -482,6 +482,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [late-certificate-dropped](late-certificate-dropped.md)
 - [A pause at a retirement left a log without an end](late-farewell-bars-log.md)
 - [late-logged-verdict-not-local](late-logged-verdict-not-local.md)
+- [late-node-drops-local](late-node-drops-local.md)
 - [late-page-doubles-retry](late-page-doubles-retry.md)
 - [One record before the sampling rate hid a flood](late-rate-hides-flood.md)
 - [late-records-repeat-verdicts](late-records-repeat-verdicts.md)

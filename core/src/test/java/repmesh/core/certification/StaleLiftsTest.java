@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import repmesh.core.bytes.ByteReader;
+import repmesh.core.decision.state.State;
 import repmesh.core.evidence.Stance;
 import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
 
@@ -25,6 +27,7 @@ class StaleLiftsTest {
   private final TestNode deaf = story.mesh.node(DEAF);
   private final List<ClaimMessage.CertificateAnswer> caught = new ArrayList<>();
   private final List<Liar> liars = List.of(story.capture(LIAR - 1), story.capture(LIAR));
+  private Set<MessageType> alsoHeard = Set.of();
 
   StaleLiftsTest() {
     story.block(0, 3);
@@ -34,7 +37,10 @@ class StaleLiftsTest {
         in.skip(1);
         caught.add(ClaimMessage.CertificateAnswer.read(in));
       }
-      return from < LIAR - 1 && (to != DEAF || OF_THE_TIME.contains(MessageType.of(frame)));
+      return from < LIAR - 1
+          && (to != DEAF
+              || OF_THE_TIME.contains(MessageType.of(frame))
+              || alsoHeard.contains(MessageType.of(frame)));
     });
     story.mesh.run(15_000);
   }
@@ -100,6 +106,39 @@ class StaleLiftsTest {
     assertThat(deaf.core().decisions().isCertified(Story.prefix(1))).as("set-up").isTrue();
     assertThat(deaf.core().decisions().isInDoubt(TARGET)).as("it has the lift").isTrue();
     assertThat(story.unlisted()).doesNotContain(DEAF);
+  }
+
+  @Test
+  void itKeepsALocalBlockLikewiseUntilItCanLackNoLaterOne() {
+    Prefix prefix = Story.prefix(9);
+    alsoHeard =
+        Set.of(
+            MessageType.RELAY,
+            MessageType.OFFER,
+            MessageType.PULLED,
+            MessageType.SWEEP,
+            MessageType.REFILL);
+    story.say(Kind.ATTACK, prefix, 0, 3);
+    story.mesh.await(5_000, () -> deaf.stateOf(prefix) == State.LOCAL);
+    alsoHeard = Set.of();
+    story.mesh.run(15_000);
+    story.say(Kind.CLEAR, prefix, 0, 6);
+    story.mesh.run(5_000);
+    List<ClaimMessage.CertificateAnswer> lift = newestCertificates();
+    story.say(Kind.ATTACK, prefix, 3, 6);
+    story.mesh.run(2 * Timing.PROMISE_MILLIS);
+    assertThat(deaf.stateOf(prefix)).as("set-up").isEqualTo(State.LOCAL);
+
+    show(lift);
+
+    assertThat(deaf.core().decisions().clearMillis(prefix)).as("it has the lift").isPositive();
+    assertThat(deaf.stateOf(prefix)).isEqualTo(State.LOCAL);
+    assertThat(deaf.core().decisions().isInDoubt(prefix)).isTrue();
+
+    story.say(Kind.CLEAR, prefix, 0, 8);
+    story.mesh.run(3_000);
+    show(newestCertificates());
+    assertThat(deaf.stateOf(prefix)).isIn(State.NONE, State.WATCH);
   }
 
   /** Gives the lift's certificates, once they are old. */
