@@ -346,6 +346,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [detours-run-out](detours-run-out.md)
 - [disputed-outage-ends-policy](disputed-outage-ends-policy.md)
 - [disputed-outage-hides-watches](disputed-outage-hides-watches.md)
+- [double-tagged-frames-pass](double-tagged-frames-pass.md)
 - [download-from-high-port](download-from-high-port.md)
 - [drafted-lift-misses-waiting-renewals](drafted-lift-misses-waiting-renewals.md)
 - [drafted-pause-misses-a-watch](drafted-pause-misses-a-watch.md)
@@ -446,6 +447,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [heal-enforces-lifted-quorum](heal-enforces-lifted-quorum.md)
 - [heal-pauses-older-block](heal-pauses-older-block.md)
 - [heal-stops-writes](heal-stops-writes.md)
+- [heal-wakes-lifted-traces](heal-wakes-lifted-traces.md)
 - [healed-node-enforces-paused-early](healed-node-enforces-paused-early.md)
 - [heard-liar-holds-lift](heard-liar-holds-lift.md)
 - [heard-page-bars-merge: the upgrade refused an honest node's heads](heard-page-bars-merge.md)
@@ -609,6 +611,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [past-watch-rounds-away: `why --at` missed a watch at exactly 1%](past-watch-rounds-away.md)
 - [pause-after-absence](pause-after-absence.md)
 - [pause-frees-older-block](pause-frees-older-block.md)
+- [pause-hides-a-watch-from-sensors](pause-hides-a-watch-from-sensors.md)
 - [pause-posts-old-records](pause-posts-old-records.md)
 - [paused-sensor-sees-flood](paused-sensor-sees-flood.md)
 - [ping-flood-no-type](ping-flood-no-type.md)

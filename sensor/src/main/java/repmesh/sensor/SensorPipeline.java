@@ -59,7 +59,7 @@ public final class SensorPipeline {
 
     @Override
     public boolean areAllKnown() {
-      return policySource == null || policySource.hasEveryLift();
+      return detectors.endedBlocks().areAllKnown();
     }
 
     @Override

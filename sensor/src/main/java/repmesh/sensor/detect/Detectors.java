@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.Allowlist;
+import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
@@ -258,8 +259,10 @@ public final class Detectors {
       told.tell(benign);
       entries.add(benign.entry());
     }
+    // A node that catches up can tell of a watch before it tells of the lift that followed.
+    long fromMillis = ends.areAllKnown() ? Long.MIN_VALUE : nowMillis - Timing.PROMISE_MILLIS;
     Stream.concat(
-            secondLook.release(nowMillis, this::stillCounts).stream(),
+            secondLook.release(nowMillis, fromMillis, this::stillCounts).stream(),
             vouching.release(nowMillis).stream())
         .filter(told::tell)
         .forEach(finding -> entries.add(entryOf(finding)));

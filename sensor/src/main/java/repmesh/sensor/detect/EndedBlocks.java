@@ -33,8 +33,10 @@ public final class EndedBlocks {
     FREE(0),
     /** A few sites can begin and end this, so its end takes no evidence away. */
     EARLY(1),
-    LOCAL(2),
-    BLOCKED(3);
+    /** It hides a block of any kind, so it is no step from or to its neighbours. */
+    PAUSED(2),
+    LOCAL(3),
+    BLOCKED(4);
 
     private final int rank;
 
@@ -53,6 +55,8 @@ public final class EndedBlocks {
 
   /** How far our clock, like those that date the records, is ahead of the mesh's time. */
   private long aheadMillis;
+
+  private volatile boolean areAllKnown = true;
 
   /** The oldest first, for as long as a record from before one could count. */
   private static final class Ends {
@@ -80,6 +84,15 @@ public final class EndedBlocks {
         Math.min(Math.max(aheadMillis, askedMillis - meshMillis), answeredMillis - meshMillis);
   }
 
+  /** False while the node may lack a lift or a clear. */
+  public boolean areAllKnown() {
+    return areAllKnown;
+  }
+
+  public void setAllKnown(boolean next) {
+    areAllKnown = next;
+  }
+
   /** The node says that the prefix is at that level now. */
   public synchronized void heard(Prefix prefix, Level level, long nowMillis) {
     long hash = prefix.hash(SALT);
@@ -87,7 +100,8 @@ public final class EndedBlocks {
     if (level != Level.FREE && ranks.size() < MOST_BLOCKED) {
       ranks.put(hash, level.rank);
     }
-    if (level.rank < before) {
+    boolean isOfAPause = level == Level.PAUSED || before == Level.PAUSED.rank;
+    if (level.rank < before - (isOfAPause ? 1 : 0)) {
       end(hash, before, nowMillis);
     }
   }
@@ -121,7 +135,7 @@ public final class EndedBlocks {
   }
 
   synchronized boolean isBlocked(Prefix prefix) {
-    return Math.abs(ranks.get(prefix.hash(SALT))) > Level.EARLY.rank;
+    return Math.abs(ranks.get(prefix.hash(SALT))) > Level.PAUSED.rank;
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static repmesh.sensor.detect.SensorSalt.SALT;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
@@ -64,6 +65,16 @@ public final class SecondLook {
     }
   }
 
+  /** The node is to be asked, if the prefix has left a trace. */
+  public synchronized void mayBeWatched(Prefix prefix) {
+    for (Lane lane : lanes) {
+      if (lane.held.containsKey(prefix) && !lane.due.contains(prefix)) {
+        lane.unasked.add(prefix);
+        notifyAll();
+      }
+    }
+  }
+
   /** Waits for a prefix that may have gone on watch before it left a trace here. */
   public synchronized Prefix awaitQuestion() throws InterruptedException {
     while (!hasQuestions()) {
@@ -84,19 +95,28 @@ public final class SecondLook {
     return lanes.stream().anyMatch(lane -> !lane.unasked.isEmpty());
   }
 
-  /** The traces of watched prefixes, as far as the budget goes. The rest wait, if they count. */
-  synchronized List<Detection> release(long nowMillis, Predicate<Detection> stillCounts) {
+  /**
+   * The traces of watched prefixes, as far as the budget goes. The rest wait, if they count, as do
+   * those that ended before {@code fromMillis}.
+   */
+  synchronized List<Detection> release(
+      long nowMillis, long fromMillis, Predicate<Detection> stillCounts) {
     var released = new ArrayList<Detection>();
     for (Lane lane : lanes) {
-      while (!lane.due.isEmpty()) {
-        Detection trace = requireNonNull(lane.held.get(lane.due.getFirst()));
+      for (Iterator<Prefix> due = lane.due.iterator(); due.hasNext(); ) {
+        Prefix prefix = due.next();
+        Detection trace = requireNonNull(lane.held.get(prefix));
+        if (trace.endedMillis() < fromMillis) {
+          continue;
+        }
         if (nowMillis - trace.atMillis() <= Tries.WINDOW_MILLIS && stillCounts.test(trace)) {
           if (!budget.take(nowMillis)) {
             return released;
           }
           released.add(trace);
         }
-        lane.held.remove(lane.due.removeFirst());
+        due.remove();
+        lane.held.remove(prefix);
       }
     }
     return released;

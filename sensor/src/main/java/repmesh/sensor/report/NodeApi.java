@@ -11,7 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
 
 /** The API of the sensor's own node. */
 public record NodeApi(URI url, String token, HttpClient http) {
@@ -58,10 +60,19 @@ public record NodeApi(URI url, String token, HttpClient http) {
 
   /** A text field of a JSON object, or "" if the body is anything else. */
   static String field(String body, String name) {
+    return valueOf(body, name).stringValue("");
+  }
+
+  /** A number in a JSON object, or 0 if the body is anything else. */
+  static double number(String body, String name) {
+    return valueOf(body, name).asDouble(0);
+  }
+
+  private static JsonNode valueOf(String body, String name) {
     try {
-      return JsonMapper.shared().readTree(body).path(name).stringValue("");
+      return JsonMapper.shared().readTree(body).path(name);
     } catch (JacksonException _) {
-      return "";
+      return MissingNode.getInstance();
     }
   }
 }

@@ -53,6 +53,9 @@ public final class NodeFollower implements AutoCloseable {
   /** With those of {@link #WATCHED}, the states that it follows. A deny can hide a block. */
   private static final String BLOCKED = "block,local,paused,denied";
 
+  /** The least support that a block of the mesh has. */
+  private static final double QUORUM = 0.2;
+
   private interface Step {
     void run() throws IOException, InterruptedException;
   }
@@ -97,11 +100,6 @@ public final class NodeFollower implements AutoCloseable {
   /** What the policy allows, or null while the node does not say. Fails if it never will. */
   public @Nullable List<Prefix> allowedByPolicy() throws IOException {
     return policy.allowedNow();
-  }
-
-  /** False while the node may lack a lift or a clear. */
-  public boolean hasEveryLift() {
-    return policy.hasEveryLift();
   }
 
   /** When those end, if they do. */
@@ -190,13 +188,19 @@ public final class NodeFollower implements AutoCloseable {
       if (secondLook != null) {
         secondLook.watched(prefix);
       }
+    } else if (state.equals("paused")) {
+      vouching.accused(prefix);
+      if (secondLook != null) {
+        secondLook.mayBeWatched(prefix);
+      }
     }
   }
 
   private static Level levelOf(String state) {
     return switch (state) {
       case "block", "denied" -> Level.BLOCKED;
-      case "local", "paused" -> Level.LOCAL;
+      case "local" -> Level.LOCAL;
+      case "paused" -> Level.PAUSED;
       case "early" -> Level.EARLY;
       default -> Level.FREE;
     };
@@ -228,6 +232,9 @@ public final class NodeFollower implements AutoCloseable {
     if (answer.statusCode() != 200 && answer.statusCode() != 400) {
       throw new IOException("the node answered " + answer.statusCode());
     }
-    asker.answered(prefix, WATCHED.contains(NodeApi.field(answer.body(), "state")));
+    String state = NodeApi.field(answer.body(), "state");
+    boolean hidesAWatch =
+        state.equals("paused") && NodeApi.number(answer.body(), "support") < QUORUM;
+    asker.answered(prefix, WATCHED.contains(state) || hidesAWatch);
   }
 }

@@ -41,7 +41,6 @@ final class PolicyPartners {
   private volatile Map<String, Long> endMillis = Map.of();
   private volatile long answeredNanos;
   private volatile boolean wasAnswered;
-  private volatile boolean hasEveryLift;
 
   // By the mesh's time.
   private long heardMillis;
@@ -139,14 +138,9 @@ final class PolicyPartners {
     boolean isBack = meshMillis - heardMillis > Timing.PROMISE_MILLIS;
     outOfTouchMillis = isInTouch && !isBack ? outOfTouchMillis : meshMillis;
     heardMillis = meshMillis;
-    hasEveryLift =
+    ends.setAllKnown(
         !policy.path("stale").asBoolean(false)
-            || meshMillis - outOfTouchMillis > CATCHING_UP_MILLIS;
-  }
-
-  /** Whether the lifts and clears of the last answer were the mesh's. */
-  boolean hasEveryLift() {
-    return hasEveryLift;
+            || meshMillis - outOfTouchMillis > CATCHING_UP_MILLIS);
   }
 
   private void noteLifts(JsonNode policy) {

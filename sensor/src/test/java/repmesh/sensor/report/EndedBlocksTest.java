@@ -51,6 +51,7 @@ class EndedBlocksTest {
   private volatile String interventions = "";
   private volatile String decision = "{'state':'block'}";
   private volatile String clears = "";
+  private volatile boolean isStale;
   private volatile long meshAheadMillis;
   private final AtomicInteger polls = new AtomicInteger();
   private int port;
@@ -67,7 +68,9 @@ class EndedBlocksTest {
         it ->
             answerPoll(
                 it,
-                "{'tag':'','entries':[],'clears_position':'"
+                "{'stale':"
+                    + isStale
+                    + ",'tag':'','entries':[],'clears_position':'"
                     + clears.length()
                     + "','mesh_time':'"
                     + Instant.ofEpochMilli(now() + meshAheadMillis)
@@ -285,6 +288,36 @@ class EndedBlocksTest {
     detectors.withhold(NETWORK, Category.EXPLOIT);
     assertThat(alert(now())).hasSize(1);
     assertThat(alert(now())).isEmpty();
+  }
+
+  @Test
+  void anOldTraceWaitsWhileTheNodeMayLackALift() throws InterruptedException {
+    fail(18, beforeMillis, detectors::see);
+    decision = "{'state':'watch'}";
+    isStale = true;
+    follow(List.of("watch"));
+    assertThat(detectors.answerTheMesh(now())).isEmpty();
+
+    isStale = false;
+    follower().close();
+    assertThat(detectors.answerTheMesh(now())).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.12,1", "0.3,0"})
+  void aPauseHidesNoWatch(double support, int verdicts) throws InterruptedException {
+    fail(18, beforeMillis, detectors::see);
+    detectors.secondLook().answered(NETWORK, false);
+    decision = "{'state':'paused','support':%s}".formatted(support);
+    follow(List.of("paused"));
+    assertThat(detectors.answerTheMesh(now())).hasSize(verdicts);
+  }
+
+  @Test
+  void norDoesItsEndTakeTheEvidenceOfAnEarlyBlockAway() throws InterruptedException {
+    fail(10, beforeMillis, detectors::see);
+    follow(List.of("paused", "early"));
+    assertThat(fail(10, now(), detectors::see)).hasSize(1);
   }
 
   private void clearAt(long millis) {

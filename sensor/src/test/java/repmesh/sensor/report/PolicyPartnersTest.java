@@ -14,16 +14,17 @@ class PolicyPartnersTest {
   @ValueSource(booleans = {false, true})
   void aStaleNodeMayLackLiftsUntilItHasBeenInTouchForAWhile(boolean isInTouch) throws Exception {
     try (var node = new StandInNode()) {
-      var partners = new PolicyPartners(node.api(), _ -> {}, new EndedBlocks());
+      var ends = new EndedBlocks();
+      var partners = new PolicyPartners(node.api(), _ -> {}, ends);
       Instant start = Instant.now();
       partners.poll();
-      assertThat(partners.hasEveryLift()).isTrue();
+      assertThat(ends.areAllKnown()).isTrue();
       node.setStale(true);
       for (int second = 0; second <= 40; second += 5) {
         Instant now = start.plusSeconds(60 + second);
         node.setTimes(now, isInTouch ? now : start);
         partners.poll();
-        assertThat(partners.hasEveryLift()).isEqualTo(isInTouch && second > 20);
+        assertThat(ends.areAllKnown()).isEqualTo(isInTouch && second > 20);
       }
     }
   }
