@@ -274,6 +274,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [archived-key-never-answers: a retry got 503 for good once its page was archived](archived-key-never-answers.md)
 - [archived-keys-stop-writes: with a seat down, a wiped author did not know that its pages were archived](archived-keys-stop-writes.md)
 - [archived-start: a lost tail could not be rebuilt once the first pages were archived](archived-start.md)
+- [attack-after-a-lift-is-dropped](attack-after-a-lift-is-dropped.md)
 - [attack-after-lift-goes-unreported](attack-after-lift-goes-unreported.md)
 - [attacks-lapse-first](attacks-lapse-first.md)
 - [backdated-claim](backdated-claim.md)
@@ -563,6 +564,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [no-duration-is-an-instant](no-duration-is-an-instant.md)
 - [no-start-between-logs](no-start-between-logs.md)
 - [no-writes-in-partial-cut: a fresh node with few links could not write](no-writes-in-partial-cut.md)
+- [node-going-back-mutes-the-sensor](node-going-back-mutes-the-sensor.md)
 - [nodejs-bouncer-lapses: only one bouncer was known to skip renewals](nodejs-bouncer-lapses.md)
 - [nodejs-bouncer-skips-ipv6: a bouncer enforced no IPv6 range, and nothing said so](nodejs-bouncer-skips-ipv6.md)
 - [note-is-altered](note-is-altered.md)
@@ -860,6 +862,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [upgrade-stays-stale: no way out for a block that came during the stop](upgrade-stays-stale.md)
 - [upgrade-suspends-retention](upgrade-suspends-retention.md)
 - [use-window-forgets](use-window-forgets.md)
+- [verdicts-repeat-after-an-early-block](verdicts-repeat-after-an-early-block.md)
 - [verify-ignores-threshold](verify-ignores-threshold.md)
 - [verify-skips-a-mark](verify-skips-a-mark.md)
 - [version-6-needs-every-seat](version-6-needs-every-seat.md)

@@ -6,15 +6,12 @@
 
 **Cause.** The sensor took the first answer about the policy as current, though it said `stale` and lacked the lift.
 
-**Fix.** A batch that is over 10 s old waits while the node is `stale`. If the node has never heard it, its attacks count as untold, so one that goes on still reaches a node that is cut off. A node that stays `stale` after 20 s in touch is short of CPU, and gets the batch.
+**Fix.** When the node answers again, a batch that is over 10 s old waits while it is `stale`, for 20 s at most and only once.
 
-| option, by reading | why not |
-|---|---|
-| Wait for some seconds, and then post | A cut can be longer |
-| Wait for `fresh` alone | An overloaded mesh would never get what it had once refused with 429 |
-| Go by `complete_until` alone | It says nothing of the clears, whose certificates come later |
-| Give the node the verdicts for its own decision only | It takes a new kind of post |
+**The first fix was worse.** Every batch of that age waited for as long as the node was `stale` and out of touch, and its attacks counted as untold. A second tester showed that a cut-off node then lost local blocks: of a visitor during its restart (restart-in-a-cut-loses-local-blocks), and of a burst that had only queued (burst-in-a-cut-is-withheld).
 
-**Cost.** In a cut, an attack that ended while the node was away is not reported until the heal, and not at all if that takes 10 minutes. One that goes on is reported twice. Retries pause in a cut.
+**Left.** A node that returns into a cut of over 20 s [still undoes the lift](../../docs/limits.md#at-the-sensor), as the case can show with `cut`. A cure would give the node such verdicts for its own decision only, which takes a new kind of post. It was not tried.
 
-**Test.** `DurableOutboxTest.aLateBatchWaitsWhileTheNodeMayLackALiftAndANewOneDoesNot`, `PolicyPartnersTest.aStaleNodeMayLackLiftsUntilItHasBeenInTouchForAWhile`, and the case, also with `cut`.
+**Cost.** After a restart in a cut, what the sensor saw meanwhile is blocked 20 s later.
+
+**Test.** `DurableOutboxTest.aLateBatchWaitsForAReturningNodeToCatchUpButNotForACutToHeal`, `oneThatHasOnlyQueuedInACutDoesNotWait`, and the three cases.

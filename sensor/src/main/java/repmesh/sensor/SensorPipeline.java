@@ -61,11 +61,6 @@ public final class SensorPipeline {
     public boolean areAllKnown() {
       return detectors.endedBlocks().areAllKnown();
     }
-
-    @Override
-    public void withheld(Prefix prefix, Category category) {
-      detectors.withhold(prefix, category);
-    }
   }
 
   /** {@code notes} takes lines for the operator. */

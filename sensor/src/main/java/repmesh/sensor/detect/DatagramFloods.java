@@ -78,7 +78,7 @@ final class DatagramFloods {
         Math.max(count.areTimed ? 0 : FloodKey.WINDOW_MILLIS, count.endMillis - count.startMillis);
     return isFlood(flow.samples(), packets, flow.durationMillis())
             || isFlood(count.samples, total, spanMillis)
-        ? key.alarm(flow.atMillis())
+        ? key.alarm(count.firstUsedMillis, flow.atMillis())
         : null;
   }
 

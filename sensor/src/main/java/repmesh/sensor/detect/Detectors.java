@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.state.Allowlist;
-import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
@@ -102,13 +101,8 @@ public final class Detectors {
    * Whether an accusation that was made then, and still waits, rests on traffic from before a lift.
    */
   public boolean isLifted(Prefix prefix, Category category, long madeMillis) {
-    long neededMillis = told.neededMillis(new Subject(Kind.ATTACK, prefix, category));
-    return Math.min(madeMillis, neededMillis) < ends.liftedMillis(prefix);
-  }
-
-  /** The node is not given that accusation for now, so the next is news. */
-  public void withhold(Prefix prefix, Category category) {
-    told.withhold(new Subject(Kind.ATTACK, prefix, category));
+    return told.neededMillis(new Subject(Kind.ATTACK, prefix, category), madeMillis)
+        < ends.liftedMillis(prefix);
   }
 
   /** Names the key of the node, or is empty. Under a new one, each attack that goes on is news. */
@@ -259,10 +253,8 @@ public final class Detectors {
       told.tell(benign);
       entries.add(benign.entry());
     }
-    // A node that catches up can tell of a watch before it tells of the lift that followed.
-    long fromMillis = ends.areAllKnown() ? Long.MIN_VALUE : nowMillis - Timing.PROMISE_MILLIS;
     Stream.concat(
-            secondLook.release(nowMillis, fromMillis, this::stillCounts).stream(),
+            secondLook.release(nowMillis, ends.areAllKnown(), this::stillCounts).stream(),
             vouching.release(nowMillis).stream())
         .filter(told::tell)
         .forEach(finding -> entries.add(entryOf(finding)));

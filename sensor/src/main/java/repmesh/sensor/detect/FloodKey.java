@@ -32,8 +32,8 @@ record FloodKey(Prefix suspect, int target) implements Salted {
         suspect, Category.DDOS, Suspicions.LEAST_CONFIDENCE, Strength.SPOOFABLE_TRACE, atMillis);
   }
 
-  Detection alarm(long atMillis) {
+  Detection alarm(long firstMillis, long atMillis) {
     return Detection.attack(suspect, Category.DDOS, CONFIDENCE, Strength.ALARM, atMillis)
-        .countingFrom(atMillis - WINDOW_MILLIS);
+        .countingFrom(Math.max(firstMillis, atMillis - WINDOW_MILLIS));
   }
 }

@@ -1,5 +1,6 @@
 package repmesh.sensor.detect;
 
+import static java.util.Objects.requireNonNull;
 import static repmesh.sensor.detect.SensorSalt.SALT;
 
 import java.util.List;
@@ -90,16 +91,10 @@ final class RecentReports {
     return beforeMillis < millis && millis <= afterMillis;
   }
 
-  /** Traffic from then on bears out what was told, or the end of time if that is not known. */
-  long neededMillis(Subject subject) {
+  /** Traffic from then on bears out what was told. */
+  long neededMillis(Subject subject, long ifUnknown) {
     Said last = said.get(subject);
-    return last == null ? Long.MAX_VALUE : last.lastNeededMillis();
-  }
-
-  void withhold(Subject subject) {
-    said.computeIfPresent(
-        subject,
-        (_, it) -> new Said(UNKNOWN, it.atMillis, it.neededMillis, it.lastNeededMillis, NEVER));
+    return last == null ? ifUnknown : last.lastNeededMillis();
   }
 
   boolean knows(Subject subject) {
@@ -129,19 +124,31 @@ final class RecentReports {
   /** Notes the finding if it is news, and says whether it was. */
   boolean tell(Detection finding) {
     long neededMillis = finding.neededMillis();
+    int confidence = finding.entry().confidence();
     if (!isNews(finding)) {
-      said.computeIfPresent(
-          finding.subject(),
-          (_, it) ->
-              new Said(
-                  it.confidence, it.atMillis, it.neededMillis, neededMillis, it.earlierMillis));
+      Said told = requireNonNull(said.get(finding.subject()));
+      if (confidence >= told.confidence && neededMillis > told.lastNeededMillis) {
+        said.put(
+            finding.subject(),
+            new Said(
+                told.confidence,
+                told.atMillis,
+                told.neededMillis,
+                neededMillis,
+                told.earlierMillis));
+      }
       return false;
     }
     put(
         finding.subject(),
-        new Said(
-            finding.entry().confidence(), finding.atMillis(), neededMillis, neededMillis, NEVER));
+        new Said(confidence, finding.atMillis(), toldFromMillis(finding), neededMillis, NEVER));
     return true;
+  }
+
+  /** The end of an early block takes no evidence away, and must make it news only once. */
+  private long toldFromMillis(Detection finding) {
+    long sinceMillis = ends.toldSinceMillis(finding.entry().prefix());
+    return Math.max(finding.neededMillis(), Math.min(sinceMillis, finding.endedMillis()));
   }
 
   /**

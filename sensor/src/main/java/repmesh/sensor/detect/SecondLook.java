@@ -4,11 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static repmesh.sensor.detect.SensorSalt.SALT;
 
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.Predicate;
+import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Prefix;
 import repmesh.core.table.SaltedMap;
 import repmesh.core.table.SaltedSet;
@@ -33,7 +34,9 @@ public final class SecondLook {
   private static final class Lane {
     final SequencedMap<Prefix, Detection> held = new SaltedMap<>(SALT);
     final SequencedSet<Prefix> unasked = new SaltedSet<>(SALT);
-    final SequencedSet<Prefix> due = new SaltedSet<>(SALT);
+
+    /** Since when each has waited for the node to catch up, or 0. */
+    final SequencedMap<Prefix, Long> due = new SaltedMap<>(SALT);
   }
 
   private final Lane proven = new Lane();
@@ -60,7 +63,7 @@ public final class SecondLook {
     for (Lane lane : lanes) {
       if (lane.held.containsKey(prefix)) {
         lane.unasked.remove(prefix);
-        lane.due.add(prefix);
+        lane.due.putIfAbsent(prefix, 0L);
       }
     }
   }
@@ -68,7 +71,7 @@ public final class SecondLook {
   /** The node is to be asked, if the prefix has left a trace. */
   public synchronized void mayBeWatched(Prefix prefix) {
     for (Lane lane : lanes) {
-      if (lane.held.containsKey(prefix) && !lane.due.contains(prefix)) {
+      if (lane.held.containsKey(prefix) && !lane.due.containsKey(prefix)) {
         lane.unasked.add(prefix);
         notifyAll();
       }
@@ -96,18 +99,25 @@ public final class SecondLook {
   }
 
   /**
-   * The traces of watched prefixes, as far as the budget goes. The rest wait, if they count, as do
-   * those that ended before {@code fromMillis}.
+   * The traces of watched prefixes, as far as the budget goes. The rest wait, if they count. A node
+   * that catches up can tell of a watch before the lift that followed, so an old trace then waits,
+   * though not for a cut to heal.
    */
   synchronized List<Detection> release(
-      long nowMillis, long fromMillis, Predicate<Detection> stillCounts) {
+      long nowMillis, boolean areLiftsKnown, Predicate<Detection> stillCounts) {
     var released = new ArrayList<Detection>();
     for (Lane lane : lanes) {
-      for (Iterator<Prefix> due = lane.due.iterator(); due.hasNext(); ) {
-        Prefix prefix = due.next();
+      for (var due = lane.due.entrySet().iterator(); due.hasNext(); ) {
+        Map.Entry<Prefix, Long> next = due.next();
+        Prefix prefix = next.getKey();
         Detection trace = requireNonNull(lane.held.get(prefix));
-        if (trace.endedMillis() < fromMillis) {
-          continue;
+        if (!areLiftsKnown && nowMillis - trace.endedMillis() > Timing.PROMISE_MILLIS) {
+          if (next.getValue() == 0) {
+            next.setValue(nowMillis);
+          }
+          if (Math.abs(nowMillis - next.getValue()) < Timing.PROMISE_MILLIS) {
+            continue;
+          }
         }
         if (nowMillis - trace.atMillis() <= Tries.WINDOW_MILLIS && stillCounts.test(trace)) {
           if (!budget.take(nowMillis)) {

@@ -77,7 +77,7 @@ final class SynFloods {
     boolean isOneSided =
         window.samples() >= FloodKey.LEAST_SAMPLES + TRIES_PER_SESSION * count.sessions;
     if ((isOneSided && window.tries() >= TRIES * lenience) || isOneByItself(flow)) {
-      return key.alarm(flow.atMillis());
+      return key.alarm(count.firstUsedMillis, flow.atMillis());
     }
     return isOneSided && !count.isUser ? key.suspicion(flow.atMillis()) : null;
   }

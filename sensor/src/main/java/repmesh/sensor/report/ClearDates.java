@@ -30,9 +30,9 @@ final class ClearDates {
     this.ends = ends;
   }
 
-  /** Reads what is new, if the node has come to another position. */
+  /** Reads what is new, if the node has come to another position. An earlier release has none. */
   void catchUp(String newest, long meshMillis) throws IOException, InterruptedException {
-    if (newest.equals(position)) {
+    if (newest.isEmpty() || newest.equals(position)) {
       return;
     }
     Instant since = Instant.ofEpochMilli(meshMillis - EndedBlocks.KEPT_MILLIS);

@@ -30,7 +30,7 @@ final class Delivery {
   final boolean isForgeable;
 
   private int status;
-  private boolean isHeardOrWithheld;
+  private @Nullable Long nodeBackMillis;
   private boolean isShortened;
   private boolean isLogged;
   private @Nullable CompletableFuture<Answer> sent;
@@ -77,20 +77,21 @@ final class Delivery {
         && (nowMillis >= dueMillis || dueMillis - nowMillis > pauseMillis);
   }
 
+  /** The node answers again after a silence. A batch waits for that only once. */
+  void nodeIsBack(long nowMillis) {
+    if (nodeBackMillis == null && nowMillis - batch.madeMillis() > Timing.PROMISE_MILLIS) {
+      nodeBackMillis = nowMillis;
+    }
+  }
+
   /**
-   * A late batch waits while the node may lack a lift. Like one that got a 503, it holds no newer
-   * one back, and an attack that goes on reaches the node in a newer one.
+   * A late batch could undo a lift that its node has yet to fetch. But a node that has not caught
+   * up in time is cut off, and needs the batch for its own decisions.
    */
-  boolean mustWait(Outlet.Lifts lifts, long nowMillis) throws IOException {
-    if (lifts.areAllKnown() || nowMillis - batch.madeMillis() <= Timing.PROMISE_MILLIS) {
-      return false;
-    }
-    if (!isHeardOrWithheld) {
-      isHeardOrWithheld = true;
-      batch.forEachAccusation(lifts::withheld);
-    }
-    status = 503;
-    return true;
+  boolean mustWait(Outlet.Lifts lifts, long nowMillis) {
+    return nodeBackMillis != null
+        && Math.abs(nowMillis - nodeBackMillis) < PolicyPartners.CATCHING_UP_MILLIS
+        && !lifts.areAllKnown();
   }
 
   /**
@@ -130,7 +131,6 @@ final class Delivery {
       return null;
     }
     status = answer.status();
-    isHeardOrWithheld |= status != 0;
     long backOffMillis = Math.clamp(2 * pauseMillis, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
     pauseMillis = Math.max(backOffMillis, answer.retryAfterMillis());
     dueMillis = nowMillis + pauseMillis;

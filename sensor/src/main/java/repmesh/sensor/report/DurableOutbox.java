@@ -77,7 +77,6 @@ public final class DurableOutbox implements Outlet {
   private long timesSavedMillis;
   private long dropped;
   private boolean isFailing;
-  private boolean hasWithheld;
 
   /** With no {@code state}, nothing outlives this run. */
   public DurableOutbox(NodeApi node, @Nullable Path state, Consumer<String> notes)
@@ -185,13 +184,16 @@ public final class DurableOutbox implements Outlet {
     }
     batchAll(nowMillis);
     awaitsPolicy = false;
+    deliveries.forEach(next -> next.nodeIsBack(nowMillis));
     if (deliveries.stream().noneMatch(next -> next.batch.awaitsPolicy())) {
       return;
     }
     for (ListIterator<Delivery> each = deliveries.listIterator(); each.hasNext(); ) {
       OutgoingBatch batch = each.next().batch;
       if (batch.awaitsPolicy()) {
-        each.set(new Delivery(batch.sparing(news)));
+        var released = new Delivery(batch.sparing(news));
+        released.nodeIsBack(nowMillis);
+        each.set(released);
       }
     }
     deliveries.removeIf(next -> next.batch.size() == 0);
@@ -333,7 +335,6 @@ public final class DurableOutbox implements Outlet {
 
   /** While others wait for the node's allowance, forgeable verdicts must not use it up. */
   private void send(long nowMillis) throws IOException {
-    hasWithheld &= !lifts.areAllKnown();
     send(false, nowMillis);
     if (deliveries.stream().noneMatch(next -> !next.isForgeable && next.isOverAllowance())) {
       send(true, nowMillis);
@@ -349,23 +350,12 @@ public final class DurableOutbox implements Outlet {
     for (Delivery delivery : deliveries) {
       if (delivery.isForgeable == forgeable
           && delivery.isDue(nowMillis)
-          && !mustWait(delivery, nowMillis)
+          && !delivery.mustWait(lifts, nowMillis)
           && underWay < (delivery.isRetry() ? MAX_UNDER_WAY / 2 : MAX_UNDER_WAY)) {
         delivery.send(node, allowed, lifts);
         underWay++;
       }
     }
-  }
-
-  private boolean mustWait(Delivery delivery, long nowMillis) throws IOException {
-    if (!delivery.mustWait(lifts, nowMillis)) {
-      return false;
-    }
-    if (!hasWithheld) {
-      notes.accept("older verdicts wait until the node is fresh, since they could undo a lift");
-    }
-    hasWithheld = true;
-    return true;
   }
 
   private boolean isSettled(Delivery delivery, long nowMillis) throws IOException {

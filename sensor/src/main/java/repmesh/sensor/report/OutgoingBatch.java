@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
-import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -101,24 +100,12 @@ record OutgoingBatch(
     return kept.size() == size ? text() : "[" + String.join(",", kept) + "]";
   }
 
-  void forEachAccusation(BiConsumer<Prefix, Category> visitor) throws IOException {
-    for (JsonNode entry : JsonMapper.shared().readTree(text())) {
-      if (isAccusation(entry)) {
-        visitor.accept(Prefix.parse(entry.required("prefix").asString()), categoryOf(entry));
-      }
-    }
-  }
-
   private boolean isVoid(Prefix prefix, JsonNode entry, Outlet.Lifts lifts) {
-    return isAccusation(entry) && lifts.voids(prefix, categoryOf(entry), madeMillis);
-  }
-
-  private static boolean isAccusation(JsonNode entry) {
-    return entry.path("stance").asString("").equals("attack");
-  }
-
-  private static Category categoryOf(JsonNode entry) {
-    return Category.valueOf(entry.required("category").asString().toUpperCase(Locale.ROOT));
+    return entry.path("stance").asString("").equals("attack")
+        && lifts.voids(
+            prefix,
+            Category.valueOf(entry.required("category").asString().toUpperCase(Locale.ROOT)),
+            madeMillis);
   }
 
   private List<String> entriesBut(BiPredicate<Prefix, JsonNode> isSpared) throws IOException {

@@ -23,9 +23,6 @@ public interface Outlet extends Closeable {
     default boolean areAllKnown() {
       return true;
     }
-
-    /** That accusation waits until they are, and the node has not heard it. */
-    default void withheld(Prefix prefix, Category category) {}
   }
 
   /** From now on no entry goes out that those void. */

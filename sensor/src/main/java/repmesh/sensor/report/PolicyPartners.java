@@ -27,7 +27,7 @@ final class PolicyPartners {
   private static final Duration CURRENT_FOR = Duration.ofSeconds(2);
 
   /** As long as a node may take to be fresh after a pause. */
-  private static final long CATCHING_UP_MILLIS = 2 * Timing.PROMISE_MILLIS;
+  static final long CATCHING_UP_MILLIS = 2 * Timing.PROMISE_MILLIS;
 
   private final NodeApi node;
   private final Consumer<List<Prefix>> changed;

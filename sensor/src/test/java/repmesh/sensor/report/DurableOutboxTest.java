@@ -59,44 +59,65 @@ class DurableOutboxTest {
     assertThat(node.logged()).hasSize(1);
   }
 
-  @Test
-  void aLateBatchWaitsWhileTheNodeMayLackALiftAndANewOneDoesNot() throws IOException {
-    var withheld = new ArrayList<Prefix>();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateBatchWaitsForAReturningNodeToCatchUpButNotForACutToHeal(boolean catchesUp)
+      throws IOException {
     var areKnown = new AtomicBoolean();
     try (DurableOutbox outbox = open()) {
-      outbox.heed(
-          new Outlet.Lifts() {
-            @Override
-            public boolean voids(Prefix prefix, Category category, long madeMillis) {
-              return false;
-            }
-
-            @Override
-            public boolean areAllKnown() {
-              return areKnown.get();
-            }
-
-            @Override
-            public void withheld(Prefix prefix, Category category) {
-              withheld.add(prefix);
-            }
-          });
+      outbox.heed(liftsThatAreKnownIf(areKnown));
       outbox.holdForPolicy();
       outbox.add(verdicts(2), MARK);
       outbox.tick(nowMillis);
       nowMillis += 11_000;
       outbox.release(List.of(), Map.of(), new Allowlist(List.of()), nowMillis);
       outbox.add(verdicts(1), MARK);
-      outbox.tick(nowMillis += 1_000);
-      tickUntil(outbox, () -> outbox.waiting() < 3);
-      assertThat(outbox.waiting()).isEqualTo(2);
+      nowMillis += 1_000;
+      settleWithNoTimePassing(outbox, 2);
       assertThat(node.posts()).hasSize(1);
-      assertThat(withheld).hasSize(2);
 
-      areKnown.set(true);
-      tickUntil(outbox, () -> outbox.waiting() == 0);
+      areKnown.set(catchesUp);
+      nowMillis += catchesUp ? 0 : 19_000;
+      settleWithNoTimePassing(outbox, 0);
       assertThat(outbox.dropped()).isZero();
     }
+  }
+
+  @Test
+  void oneThatHasOnlyQueuedInACutDoesNotWait() throws IOException {
+    try (DurableOutbox outbox = open()) {
+      outbox.heed(liftsThatAreKnownIf(new AtomicBoolean()));
+      node.answerPostsWith(429);
+      outbox.add(verdicts(2), MARK);
+      tickUntil(outbox, () -> !notes.isEmpty());
+      node.answerPostsWith(200);
+      nowMillis += 11_000;
+      settleWithNoTimePassing(outbox, 0);
+    }
+  }
+
+  private void settleWithNoTimePassing(DurableOutbox outbox, int waiting) {
+    await()
+        .pollInSameThread()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> {
+          outbox.tick(nowMillis);
+          return outbox.waiting() == waiting;
+        });
+  }
+
+  private static Outlet.Lifts liftsThatAreKnownIf(AtomicBoolean areKnown) {
+    return new Outlet.Lifts() {
+      @Override
+      public boolean voids(Prefix prefix, Category category, long madeMillis) {
+        return false;
+      }
+
+      @Override
+      public boolean areAllKnown() {
+        return areKnown.get();
+      }
+    };
   }
 
   @Test

@@ -2,6 +2,7 @@ package repmesh.sensor.report;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -26,6 +27,7 @@ import repmesh.core.log.entry.Category;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Prefix;
 import repmesh.sensor.detect.Detectors;
+import repmesh.sensor.detect.EndedBlocks.Level;
 import repmesh.sensor.detect.Networks;
 import repmesh.sensor.read.Alert;
 import repmesh.sensor.read.Flow;
@@ -282,12 +284,55 @@ class EndedBlocksTest {
     assertThat(alert(beforeMillis)).hasSize(1);
   }
 
-  @Test
-  void anAttackWhoseVerdictIsWithheldIsToldAgainOnce() {
+  @ParameterizedTest
+  @CsvSource({"90,false", "60,true"})
+  void aWaitingVerdictGoesOutIfALaterAlertBearsItOut(int confidence, boolean isVoid) {
     assertThat(alert(beforeMillis)).hasSize(1);
-    detectors.withhold(NETWORK, Category.EXPLOIT);
-    assertThat(alert(now())).hasSize(1);
-    assertThat(alert(now())).isEmpty();
+    detectors.see(new Alert(now(), SOURCE, SERVER, Category.EXPLOIT, confidence));
+    assertThat(detectors.conclude()).isEmpty();
+
+    detectors.endedBlocks().lifted(NETWORK, beforeMillis + 25_000);
+
+    assertThat(detectors.isLifted(NETWORK, Category.EXPLOIT, beforeMillis)).isEqualTo(isVoid);
+  }
+
+  @Test
+  void soDoesOneOnAFloodThatBeganJustAfterALift() {
+    assertThat(flood(beforeMillis)).hasSize(1);
+    detectors.endedBlocks().lifted(NETWORK, beforeMillis - 1_000);
+    assertThat(detectors.isLifted(NETWORK, Category.DDOS, now())).isFalse();
+  }
+
+  @Test
+  void aFloodThatOutlastsAnEarlyBlockIsToldAgainOnce() {
+    assertThat(flood(beforeMillis)).hasSize(1);
+    detectors.endedBlocks().heard(NETWORK, Level.EARLY, beforeMillis);
+    detectors.endedBlocks().heard(NETWORK, Level.FREE, beforeMillis + 1_000);
+    assertThat(flood(beforeMillis + 2_000)).hasSize(1);
+    assertThat(flood(beforeMillis + 3_000)).isEmpty();
+  }
+
+  @Test
+  void aNodeThatGoesBackToAReleaseWithNoListOfClearsIsStillFollowed() throws Exception {
+    var api =
+        new NodeApi(
+            URI.create("http://127.0.0.1:" + node.getAddress().getPort()), "", NodeApi.plainHttp());
+    var dates = new ClearDates(api, detectors.endedBlocks());
+    dates.catchUp("a.1", now());
+    node.removeContext("/v1/clears");
+    node.removeContext("/");
+    assertThatCode(() -> dates.catchUp("", now())).doesNotThrowAnyException();
+  }
+
+  @Test
+  void inACutAnOldTraceWaitsTenSecondsAtMost() throws InterruptedException {
+    fail(18, beforeMillis, detectors::see);
+    decision = "{'state':'watch'}";
+    isStale = true;
+    follow(List.of("watch"));
+    long nowMillis = now();
+    assertThat(detectors.answerTheMesh(nowMillis)).isEmpty();
+    assertThat(detectors.answerTheMesh(nowMillis + 10_000)).hasSize(1);
   }
 
   @Test
@@ -396,6 +441,13 @@ class EndedBlocksTest {
   private List<Entry> fail(int tries, long atMillis, Consumer<Sighting> sensor) {
     for (int i = 0; i < tries; i++) {
       sensor.accept(new Flow(atMillis, SOURCE, SERVER, 200 + port++, Flow.Fate.REFUSED, 1, 44, 0));
+    }
+    return detectors.conclude();
+  }
+
+  private List<Entry> flood(long atMillis) {
+    for (int i = 0; i < 400; i++) {
+      detectors.see(new Flow(atMillis, SOURCE, SERVER, 443, Flow.Fate.REFUSED, 1, 60, 0));
     }
     return detectors.conclude();
   }
