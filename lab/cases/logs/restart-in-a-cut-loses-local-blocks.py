@@ -1,7 +1,6 @@
 #!/usr/bin/env -S python3 -B
 """A node is cut off, and restarts. Its sensor sees a honeypot visit meanwhile. There is no lift anywhere. Right (the brief: a cut-off node "keeps making local decisions";
 promise 40: "`local` at 0.95 from the node's own sensor, acknowledged or not"): the visitor is `local`. control: it comes after the restart."""
-import time
 from sensors import Sensor, state
 from rig import CONTROL, Mesh, need, run, say, wait
 
