@@ -31,7 +31,10 @@ slow-is-not-fresh was only the benchmark's. The others go by each answer's own m
 
 [heal-enforces-lifted-quorum](bugs/heal-enforces-lifted-quorum.md), in 4 of 90 seeds. And [suspension-revives](bugs/suspension-revives.md), which is open, in the one seed of the suite that had been picked for it.
 
-One judge asked too much. `CustodyCheck` demanded a retired key's unacknowledged page if over *f* seats kept it, and counted new keys that had only inherited it. Those have pledged nothing, and no longer count.
+Two judges asked too much, and now ask less:
+
+- `CustodyCheck` demanded a retired key's unacknowledged page if over *f* seats kept it. In `any-roster`, seed 18, those had inherited it from an island that the closing never heard. Only seats that stored it in reach of most, before the retirement, now count.
+- `lab/cases/record` held every node to an uncertified quorum that a node had listed, still `fresh`, in the first seconds of a cut. It also wanted an island's quorum certified at the moment of the heal. That now has 10 s.
 
 ## The two blind plants
 

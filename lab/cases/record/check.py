@@ -95,6 +95,9 @@ class Check:
         self.narrow = [spans_where(points, lambda t: sizes(t, False)[n] < self.W) for n in self.all]
         self.own = [[e for e in faults if "pairs" not in e and "soft" not in e and n in e["nodes"]] for n in self.all]
 
+    def was_narrow(self, n, t0, t1):
+        return any(a <= t1 and t0 <= b for a, b in self.narrow[n])
+
     def befell(self, n, t0, t1, *kinds):
         return any(e["t0"] <= t1 and e["t1"] >= t0 and (e["kind"] in kinds if kinds else e["kind"] != "pause") for e in self.own[n])
 
@@ -311,7 +314,7 @@ class Check:
                         self.hold_that("159,218 since is not in the future, nor before the first accusation", min((v[0] for v in votes), default=0) - SLACK <= when(row[3]) <= polls[a]["t1"] + SLACK or polls[a]["stale"], polls[a], prefix, row)
                     if row and not row[1]:
                         for e in polls[a:b]:
-                            self.hold_that("83 a listed block without a certificate is marked stale", e["stale"] or row[2] or e["t0"] - when(row[3]) < DUE and not within(truth["block"], e["t0"], e["t1"]), e, prefix, row)
+                            self.hold_that("83 a listed block without a certificate is marked stale", e["stale"] or row[2] or (e["t0"] - when(row[3]) < DUE or self.was_narrow(n, e["t0"] - DUE, e["t0"])) and not within(truth["block"], e["t0"], e["t1"]), e, prefix, row)
                     if before and before[1] and not row and when(before[0]) > polls[a]["t1"] + SLACK and not self.befell(n, polls[a - 1]["t0"], polls[a]["t1"], "wipe", "old"):
                         self.hold_that("37,86 a node keeps its certified blocks, stale or restarted", cleared(math.ceil(polls[a]["t1"] + SLACK)) > when(before[0]) - lasts, polls[a], prefix, before, "stale" * polls[a]["stale"])
                     before, lo, hi = row, bisect_left(fresh[n], a), bisect_left(fresh[n], b)
@@ -322,7 +325,8 @@ class Check:
                         self.hold_that("33,38 a row is stale only while clears wait", cleared(math.ceil(first["t1"] + SLACK)) or self.doubts(n, first["t1"]), first, prefix, row)
                         self.hold_that("33 no row stays stale with all in reach", not within(self.calm, last["t0"] - DUE, last["t1"]) or last["t0"] - first["t1"] < DUE, last, prefix, row, "since", round(first["t0"] - self.zero, 1))
                         continue
-                    said.append((until, first, last))
+                    if not (row and not row[1] and self.was_narrow(n, first["t0"], first["t1"])):  # an island's quorum binds nobody else
+                        said.append((until, first, last))
                     if row:
                         self.hold_that("34,36 a fresh until has every renewal of 10 s ago", until >= truth["owed"](int(last["t0"])) + lasts - .003, last, prefix, row, "short by", round(truth["owed"](int(last["t0"])) + lasts - until, 3), "shown since", round(first["t0"] - self.zero, 1))
             shown = {}

@@ -49,6 +49,9 @@ final class CustodyCheck implements Watcher, Clients.Listener {
     /** Those that have stored a thief's page in its place, and not this one since. */
     final Set<SimulatedMachine> dupes = new HashSet<>();
 
+    /** Those that stored it in reach of most, before its key was retired. A closing hears them. */
+    final Set<SimulatedMachine> inTime = new HashSet<>();
+
     byte @Nullable [] bytes;
     List<Entry> entries = List.of();
 
@@ -120,6 +123,11 @@ final class CustodyCheck implements Watcher, Clients.Listener {
           holder + " stored a page " + number + " that " + author + " never sealed");
     }
     sealed.holders.put(holder, world.nowMillis());
+    if (sealed.acknowledgedMillis == Long.MAX_VALUE
+        && !world.isRetired(author)
+        && joinsMost(holder)) {
+      sealed.inTime.add(holder);
+    }
   }
 
   private void storedOfACapturedLog(
@@ -296,10 +304,15 @@ final class CustodyCheck implements Watcher, Clients.Listener {
                 || honestSeatsKeeping(page) > Promises.mostLiars(world.seats().size())));
   }
 
-  /** A new key that has only inherited the page has pledged nothing for it. */
+  private boolean joinsMost(SimulatedMachine holder) {
+    List<SimulatedMachine> seats = world.seats();
+    return 2 * seats.stream().filter(it -> world.network().joins(holder, it)).count()
+        > seats.size();
+  }
+
   private long honestSeatsKeeping(Sealed page) {
     return world.seats().stream()
-        .filter(page.holders::containsKey)
+        .filter(page.inTime::contains)
         .filter(seat -> seat.isHonest() && keeps(seat, page))
         .count();
   }

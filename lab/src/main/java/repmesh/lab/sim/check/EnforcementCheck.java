@@ -66,7 +66,7 @@ final class EnforcementCheck implements Watcher {
     }
     boolean cannotKnow =
         ended == null
-            && reach.cutOffMillis(machine) > 0
+            && isCutOff(machine)
             && !reference.mustLift(prefix, holds.lastUpToDateMillis(machine) - PROMISED_MILLIS);
     if (!cannotKnow && holds.evenAsWeighedBy(machine, () -> lifts.has(prefix))) {
       throw NO_ENDED_BLOCK_BEGINS.broken(
@@ -84,7 +84,7 @@ final class EnforcementCheck implements Watcher {
    */
   @Override
   public void quorumEnded(SimulatedMachine machine, Prefix prefix) {
-    end(machine, prefix, reach.cutOffMillis(machine) > 0 && reference.mayBeLifted(prefix));
+    end(machine, prefix, isCutOff(machine) && reference.mayBeLifted(prefix));
   }
 
   void check(SimulatedMachine machine) {
@@ -149,6 +149,11 @@ final class EnforcementCheck implements Watcher {
   private boolean isDue(Prefix prefix) {
     return !reference.mayHaveExpired(prefix)
         && reference.mustBlock(prefix, world.nowMillis() - PROMISED_MILLIS);
+  }
+
+  /** Any node was last seen in touch up to a round ago. */
+  private boolean isCutOff(SimulatedMachine machine) {
+    return reach.cutOffMillis(machine) > Referee.ROUND_MILLIS;
   }
 
   private boolean isJudged(SimulatedMachine machine, Prefix prefix) {
