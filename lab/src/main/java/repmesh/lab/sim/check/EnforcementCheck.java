@@ -79,12 +79,10 @@ final class EnforcementCheck implements Watcher {
     end(machine, prefix, false);
   }
 
-  /**
-   * One that is cut off may have heard a quorum of clears, and not the accusers that came later.
-   */
+  /** One that is cut off may have heard of clears or a fork, and not of the other accusers. */
   @Override
   public void quorumEnded(SimulatedMachine machine, Prefix prefix) {
-    end(machine, prefix, isCutOff(machine) && reference.mayBeLifted(prefix));
+    end(machine, prefix, isCutOff(machine));
   }
 
   void check(SimulatedMachine machine) {
