@@ -175,6 +175,8 @@ final class Reach implements Watcher {
     List<SimulatedMachine> seats = world.everSeated();
     List<SimulatedMachine> present = world.listedSeats().stream().filter(this::isPresent).toList();
     SeatsInForce newest = rosters.newest();
+    // The mesh admits no retired key.
+    connectedSince.keySet().removeIf(world::isRetired);
     withheld
         .keySet()
         .removeIf(pair ->
