@@ -12,4 +12,4 @@
 
 **Cost.** At a `stale` node, a quorum that took over 10 s to build is `local` 2 s later. Nothing changes at a current node, or for a certified block.
 
-**What is left** is [far-behind-blocks](far-behind-blocks.md): a node that reads the heartbeats as late as the pages.
+The rule has since been widened to [a node that reads the heartbeats as late as the pages](far-behind-blocks.md#the-second-fix-an-old-block-waits).

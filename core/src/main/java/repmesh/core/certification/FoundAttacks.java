@@ -141,6 +141,13 @@ public final class FoundAttacks {
     return found != null ? found.newer(saved.of(prefix)) : saved.of(prefix);
   }
 
+  /** Whether the disk told of a quorum at the start, which may have been enforced before. */
+  public boolean isFromDisk(Prefix prefix) {
+    return recalled.dueBlock(prefix) != null
+        || inherited.dueBlock(prefix) != null
+        || saved.of(prefix) != null;
+  }
+
   List<Map<Prefix, Found>> uncertified() {
     return List.of(due, renewals);
   }

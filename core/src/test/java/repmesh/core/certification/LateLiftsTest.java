@@ -15,6 +15,7 @@ import repmesh.core.host.Timing;
 import repmesh.core.log.Head;
 import repmesh.core.log.entry.Entry;
 import repmesh.core.log.entry.Kind;
+import repmesh.core.log.entry.Prefix;
 import repmesh.core.testing.Bursts;
 import repmesh.core.testing.TestNode;
 import repmesh.core.wire.MessageType;
@@ -277,6 +278,30 @@ class LateLiftsTest {
         600_000, () -> late.backlogMillis() == 0 && late.core().unreadyReason() == null);
 
     assertThat(late.changes()).map(TestNode.Change::to).doesNotContain(State.BLOCK, State.LOCAL);
+  }
+
+  /** Its own questions for certificates are answered late too, so the answers are old. */
+  @ParameterizedTest
+  @ValueSource(ints = {60, 80, 100})
+  void oneThatStaysBehindSkipsABlockThatWasSoonLiftedAndBeginsOneThatStands(int frameMillis) {
+    var story = new Story(10, frameMillis);
+    TestNode late = story.mesh.node(9);
+    Prefix attacker = Story.prefix(1);
+    late.takeForEachFrame(frameMillis);
+    story.mesh.run(20_000);
+    story.say(Kind.ATTACK, TARGET, 0, 4);
+    story.say(Kind.ATTACK, attacker, 0, 4);
+    story.mesh.await(5_000, () -> Story.blocks(story.mesh.node(0)));
+    story.say(Kind.CLEAR, TARGET, 0, 6);
+
+    story.mesh.await(120_000, () -> late.stateOf(attacker) == State.BLOCK);
+    story.mesh.await(120_000, () -> late.core().decisions().clearMillis(TARGET) > 0);
+
+    assertThat(late.backlogMillis()).as("set-up").isGreaterThan(Timing.PROMISE_MILLIS);
+    assertThat(late.changes())
+        .filteredOn(change -> change.prefix().equals(TARGET))
+        .map(TestNode.Change::to)
+        .doesNotContain(State.BLOCK, State.LOCAL);
   }
 
   /** Until it reads the clears, it has read the same frames as if nobody had cleared. */
