@@ -279,6 +279,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [attacks-lapse-first](attacks-lapse-first.md)
 - [backdated-claim](backdated-claim.md)
 - [backdated-lies](backdated-lies.md)
+- [backdated-pause](backdated-pause.md)
 - [backlog-gives-up](backlog-gives-up.md)
 - [After a cut, a node on a thin link never stored its backlog](backlog-jams-thin-link.md)
 - [bare-majority-keeps-lifted-block](bare-majority-keeps-lifted-block.md)
@@ -501,6 +502,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [lifted-local-returns-at-restart](lifted-local-returns-at-restart.md)
 - [lifted-pieces-stay](lifted-pieces-stay.md)
 - [limit-becomes-ban](limit-becomes-ban.md)
+- [limits-abort-nft-list](limits-abort-nft-list.md)
 - [limits-evicted](limits-evicted.md)
 - [list-and-bird](list-and-bird.md)
 - [A backup of a running node undid a change of the allowlist](live-backup-loses-allow.md)

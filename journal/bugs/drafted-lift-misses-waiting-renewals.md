@@ -22,3 +22,10 @@ So the same lift still misses a block that was claimed sooner, yet after its dat
 |---|---|
 | State the stamp in every claim | It passes that test. But each seat then tallies every new block again, and must wait for the verdicts that the maker had, where any quorum of its own does today. Both are on every block's path. Neither was measured |
 | Lift every block that began in the span | It costs nothing, but also ends blocks whose first quorum is older than the span, and nodes of two versions would differ on them |
+
+### The attempt
+
+The first option was built, together with a second change: `QuorumTimes` kept the first claim's stamp, which a later renewal otherwise hides. `andOneThatWasClaimedPromptly` and `alsoIfALaterVerdictHasRenewedItWithinTheSpan` then passed, as did some 50 classes of the core's tests. It needs no new field, and a block still packs into 20 bytes.
+It was taken out again, because its cost on every block's path was not measured, and the simulator's seeds were not run. The commit "State when every claimed quorum was complete" has it, and the next takes it out.
+
+It does not cure late-lift-misses-a-quorum. Renewals queue, so a quorum in the span may never be claimed, and a life later only the logs tell of it. `aLateLiftEndsABlockThatWasRenewedInItsSpanAndAgainAfterItsDate` shows a case.

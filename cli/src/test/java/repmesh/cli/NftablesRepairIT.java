@@ -3,6 +3,9 @@ package repmesh.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -114,6 +117,7 @@ class NftablesRepairIT {
       edge.watch("198.51.100.0/24");
       edge.node().attack(List.of("198.51.100.0/24"), 0.6);
       outside.awaitLimited(ATTACKER);
+      assertThatNftListsTheSynsOf("198.51.100.9");
 
       addBridge();
       Mesh.within(Mesh.PROMISED)
@@ -159,6 +163,19 @@ class NftablesRepairIT {
       assertThat(counted).isBetween(leastAfter - mostBefore - 1, mostAfter - leastBefore + 1);
       edge.awaitWorking();
     }
+  }
+
+  private static void assertThatNftListsTheSynsOf(String source) throws IOException {
+    Namespace.shell("ip address add " + source + " dev lo");
+    for (int port = 1; port <= 3; port++) {
+      try (var channel = SocketChannel.open().bind(new InetSocketAddress(source, 0))) {
+        channel.configureBlocking(false);
+        channel.connect(new InetSocketAddress("172.16.0.1", port));
+      } catch (ConnectException _) {
+        // Only the SYN matters.
+      }
+    }
+    assertThat(Namespace.shell("nft list ruleset")).contains(source + " . 172.16.0.1 . ");
   }
 
   /** With another address on the port, the bridge sends the packets on. */

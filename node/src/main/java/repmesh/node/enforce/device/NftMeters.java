@@ -51,8 +51,9 @@ final class NftMeters {
     String ends = unit.v6() ? "ip6 saddr . ip6 daddr" : "ip saddr . ip daddr";
     String types = "type " + unit.type() + " . " + unit.type();
     // A flood soon uses a source port again, but with another sequence number.
-    String syn = ends + " . tcp sport . tcp dport . tcp sequence";
-    String tried = declare(unit, "tried_syns", "typeof " + syn, 8);
+    // Both ports are one field, since nft 1.0.6 aborts as it lists a key of five.
+    String syn = ends + " . @th,0,32 . tcp sequence";
+    String tried = declare(unit, "seen_syns", "typeof " + syn, 8);
     String known = declare(unit, "known", types, 60);
     int syns = Math.max(Limiting.MOST_SYNS_PER_SECOND, 2 * rates.connections());
     int first = Limiting.FIRST_TRIES_PER_MINUTE;
