@@ -186,9 +186,60 @@ class BlockOriginsTest {
   }
 
   @Test
-  @KnownBug("drafted-lift-misses-uncertified-blocks")
   void andOneThatWasClaimedPromptly() {
     assertThatALateLiftEndsABlockThatWasLocalFor(1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 3_000})
+  void alsoIfALaterVerdictHasRenewedItWithinTheSpan(int localMillis) {
+    loseHonestClaims();
+    long sinceMillis = accuse();
+    accuseFrom(0);
+    SignedChange lift = liftSince(sinceMillis);
+    story.mesh.run(localMillis);
+    story.mesh.filter((_, _, _) -> true);
+    story.await(Story::blocks);
+    story.mesh.run(5_000);
+    accuseFrom(2);
+    publishLate(lift);
+    story.await(node -> node.stateOf(TARGET) == State.NONE);
+  }
+
+  @Test
+  void butNotOneWhoseQuorumAtTheLiftsDateWasOlderThanTheSpan() {
+    loseHonestClaims();
+    accuseFrom(2);
+    long sinceMillis = story.mesh.nowMillis();
+    accuseFrom(0);
+    SignedChange lift = liftSince(sinceMillis);
+    story.mesh.run(200);
+    accuseFrom(1);
+    story.mesh.filter((_, _, _) -> true);
+    story.await(Story::blocks);
+    publishLate(lift);
+    story.always(5_000, Story::blocks);
+  }
+
+  @Test
+  @KnownBug("late-lift-misses-a-quorum")
+  void aLateLiftEndsABlockThatWasRenewedInItsSpanAndAgainAfterItsDate() {
+    accuse();
+    story.await(Story::blocks);
+    story.mesh.run(60_000);
+    long sinceMillis = accuse();
+    story.mesh.run(60_000);
+    accuseFrom(0);
+    SignedChange lift = liftSince(sinceMillis);
+    story.mesh.run(60_000);
+    accuseFrom(2);
+    publishLate(lift);
+    story.await(node -> node.stateOf(TARGET) == State.NONE);
+  }
+
+  private void publishLate(SignedChange lift) {
+    story.mesh.run(story.mesh.rules().memoryMillis() + 120_000);
+    operators.publish(lift);
   }
 
   private void assertThatALateLiftEndsABlockThatWasLocalFor(long millis) {
@@ -197,8 +248,7 @@ class BlockOriginsTest {
     story.mesh.run(millis);
     story.mesh.filter((_, _, _) -> true);
     story.await(Story::blocks);
-    story.mesh.run(story.mesh.rules().memoryMillis() + 120_000);
-    operators.publish(lift);
+    publishLate(lift);
     story.await(node -> node.stateOf(TARGET) == State.NONE);
   }
 
