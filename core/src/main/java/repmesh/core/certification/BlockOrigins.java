@@ -95,9 +95,14 @@ final class BlockOrigins {
 
   /**
    * The origin to claim. A quorum may have waited, so its turn does not tell a lift whether it was
-   * complete by the lift's date.
+   * complete by the lift's date. A prompt first claim does without, since each seat would have to
+   * tally it again, and to wait for the very verdicts that its maker has.
    */
   Origin toClaim(Prefix prefix, long quorumMillis, Origin origin) {
+    if (clock.nowMillis() - origin.beganMillis() < Timing.SPREAD_MILLIS
+        && !certified.of(prefix).blocks(clock.nowMillis())) {
+      return origin;
+    }
     long renewedMillis = tallies.attackCompletedMillis(prefix, quorumMillis, findBar());
     return new Origin(origin.beganMillis(), origin.liftedMillis(), renewedMillis);
   }

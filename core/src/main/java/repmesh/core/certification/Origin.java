@@ -11,8 +11,8 @@ import repmesh.core.bytes.ByteWriter;
  * @param beganMillis the stamp of the verdict that completed the block's first quorum
  * @param liftedMillis the date of the last lift of the policy that ended a block of the prefix, or
  *     NEVER. A quorum that is no newer belongs to the block that it ended
- * @param renewedMillis the stamp of the verdict that completed this quorum, or NEVER. It is not
- *     repeated
+ * @param renewedMillis the stamp of the verdict that completed this quorum, if it is a renewal or
+ *     is claimed late. Or NEVER. It is not repeated
  */
 public record Origin(long beganMillis, long liftedMillis, long renewedMillis) {
   /** As in the claims of earlier versions. Such a block begins with its first claim's turn. */

@@ -7,13 +7,10 @@ import repmesh.core.certification.QuorumTimes.Attack;
 
 /**
  * {@link QuorumTimes} in a third of the memory. Two bytes tell which of its times differ from the
- * usual, and each of those follows as a varint of its distance from an earlier one.
+ * usual, and each of those follows as a varint of its distance from the first.
  */
 final class PackedTimes {
-  private static final int TIMES = 15;
-  private static final int BEGAN = 9;
-  private static final int RENEWED = 11;
-  private static final int FIRST_COMPLETE = 12;
+  private static final int TIMES = 14;
   private static final int PER_ATTACK = 3;
   private static final int MASK_BYTES = 2;
   private static final int MOST_VARINT_BYTES = 10;
@@ -34,7 +31,6 @@ final class PackedTimes {
       it.statedMillis(),
       it.liftedMillis(),
       it.renewedMillis(),
-      it.firstCompleteMillis(),
       it.clearMillis(),
       it.waitingMillis()
     };
@@ -43,7 +39,7 @@ final class PackedTimes {
     for (int i = 0; i < TIMES; i++) {
       if (times[i] != usual(times, i)) {
         bytes[i / Byte.SIZE] |= (byte) (1 << i % Byte.SIZE);
-        long distance = times[i] - base(times, i);
+        long distance = times[i] - (i == 0 ? 0 : times[0]);
         long rest = distance << 1 ^ distance >> 63;
         for (; rest >>> 7 != 0; rest >>>= 7) {
           bytes[at++] = (byte) (rest | 0x80);
@@ -68,7 +64,7 @@ final class PackedTimes {
         folded |= (bytes[at] & 0x7fL) << shift;
         shift += 7;
       } while (bytes[at++] < 0);
-      times[i] = base(times, i) + (folded >>> 1 ^ -(folded & 1));
+      times[i] = times[0] + (folded >>> 1 ^ -(folded & 1));
     }
     return new QuorumTimes(
         new Attack(times[0], times[1], times[2]),
@@ -78,20 +74,11 @@ final class PackedTimes {
         times[10],
         times[11],
         times[12],
-        times[13],
-        times[14]);
-  }
-
-  /** A new block's quorum is complete about when it begins. */
-  private static long base(long[] times, int index) {
-    return index == 0 ? 0 : times[index == RENEWED || index == FIRST_COMPLETE ? BEGAN : 0];
+        times[13]);
   }
 
   /** The longest and the first attack are mostly the newest. */
   private static long usual(long[] times, int index) {
-    if (index == FIRST_COMPLETE) {
-      return times[RENEWED];
-    }
     return index >= PER_ATTACK && index < 3 * PER_ATTACK ? times[index % PER_ATTACK] : NEVER;
   }
 }

@@ -12,7 +12,6 @@ import repmesh.core.policy.Interventions;
  * @param longest the attack that ends last. It is the newest, unless the rules were shortened
  * @param first of the earliest claim of the newest block, whose {@link Origin} the next two are
  * @param renewedMillis the earliest that a claim of the newest attack states, or NEVER
- * @param firstCompleteMillis the same of the claim of {@code first}
  * @param waitingMillis the newest quorum of clears that is known to have waited
  */
 public record QuorumTimes(
@@ -22,12 +21,10 @@ public record QuorumTimes(
     long statedMillis,
     long liftedMillis,
     long renewedMillis,
-    long firstCompleteMillis,
     long clearMillis,
     long waitingMillis) {
   static final QuorumTimes NONE =
-      new QuorumTimes(
-          Attack.NONE, Attack.NONE, Attack.NONE, NEVER, NEVER, NEVER, NEVER, NEVER, NEVER);
+      new QuorumTimes(Attack.NONE, Attack.NONE, Attack.NONE, NEVER, NEVER, NEVER, NEVER, NEVER);
 
   /** An attack quorum's time, its block's end by the rules of that time, and its claim's turn. */
   public record Attack(long millis, long endMillis, long turnMillis) {
@@ -71,8 +68,7 @@ public record QuorumTimes(
       boolean isEnded =
           (span.has(newest.millis) && isNewestCompleteBy(span.toMillis()))
               || (span.has(first.millis)
-                  && (isCompleteBy(span.toMillis(), first, firstCompleteMillis)
-                      || beganMillis() > span.toMillis()));
+                  && (first.turnMillis <= span.toMillis() || beganMillis() > span.toMillis()));
       untilMillis = Math.max(untilMillis, isEnded ? span.toMillis() : NEVER);
     }
     return untilMillis;
@@ -83,11 +79,9 @@ public record QuorumTimes(
    * and what they lifted stays lifted.
    */
   private boolean isNewestCompleteBy(long millis) {
-    return isCompleteBy(millis, newest, renewedMillis) || statedMillis == NEVER;
-  }
-
-  private static boolean isCompleteBy(long millis, Attack attack, long stampMillis) {
-    return attack.turnMillis <= millis || (stampMillis != NEVER && stampMillis <= millis);
+    return newest.turnMillis <= millis
+        || (renewedMillis != NEVER && renewedMillis <= millis)
+        || statedMillis == NEVER;
   }
 
   /** When the block ends, if the newest attack is not lifted. */
@@ -116,28 +110,12 @@ public record QuorumTimes(
 
   QuorumTimes withClear(long millis) {
     return new QuorumTimes(
-        newest,
-        longest,
-        first,
-        statedMillis,
-        liftedMillis,
-        renewedMillis,
-        firstCompleteMillis,
-        millis,
-        waitingMillis);
+        newest, longest, first, statedMillis, liftedMillis, renewedMillis, millis, waitingMillis);
   }
 
   QuorumTimes withWaitingLift(long millis) {
     return new QuorumTimes(
-        newest,
-        longest,
-        first,
-        statedMillis,
-        liftedMillis,
-        renewedMillis,
-        firstCompleteMillis,
-        clearMillis,
-        millis);
+        newest, longest, first, statedMillis, liftedMillis, renewedMillis, clearMillis, millis);
   }
 
   QuorumTimes with(Attack attack, Origin origin) {
@@ -163,7 +141,6 @@ public record QuorumTimes(
         attack.millis > newest.millis || renewsSooner(attack.millis, origin)
             ? origin.renewedMillis()
             : renewedMillis,
-        isFirst ? origin.renewedMillis() : firstCompleteMillis,
         clearMillis,
         waitingMillis);
   }

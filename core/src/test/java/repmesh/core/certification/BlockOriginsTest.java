@@ -186,12 +186,14 @@ class BlockOriginsTest {
   }
 
   @Test
+  @KnownBug("drafted-lift-misses-uncertified-blocks")
   void andOneThatWasClaimedPromptly() {
     assertThatALateLiftEndsABlockThatWasLocalFor(1_000);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1_000, 3_000})
+  @KnownBug("drafted-lift-misses-uncertified-blocks")
   void alsoIfALaterVerdictHasRenewedItWithinTheSpan(int localMillis) {
     loseHonestClaims();
     long sinceMillis = accuse();

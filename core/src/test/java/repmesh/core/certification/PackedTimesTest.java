@@ -15,8 +15,7 @@ class PackedTimesTest {
   void anyTimesComeBackAsTheyWere() {
     for (int i = 0; i < 100_000; i++) {
       var times =
-          new QuorumTimes(
-              attack(), attack(), attack(), time(), time(), time(), time(), time(), time());
+          new QuorumTimes(attack(), attack(), attack(), time(), time(), time(), time(), time());
 
       assertThat(PackedTimes.unpack(PackedTimes.pack(times))).isEqualTo(times);
     }
@@ -27,10 +26,7 @@ class PackedTimesTest {
   void aNewBlockTakesTwentyBytesAtMost() {
     var attack = new Attack(NOW_MILLIS, NOW_MILLIS + 4_200_000, NOW_MILLIS + 500_000);
 
-    long completeMillis = NOW_MILLIS + 499_900;
-    var times =
-        new QuorumTimes(
-            attack, attack, attack, NOW_MILLIS + 499_000, 0, completeMillis, completeMillis, 0, 0);
+    var times = new QuorumTimes(attack, attack, attack, NOW_MILLIS + 499_000, 0, 0, 0, 0);
 
     assertThat(PackedTimes.pack(times)).hasSizeLessThanOrEqualTo(20);
   }
