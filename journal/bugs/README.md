@@ -472,6 +472,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [A confirmed invitation was on one disk only](invitation-on-one-disk.md)
 - [ipfix-restart-keeps-rate](ipfix-restart-keeps-rate.md)
 - [ipfix-uptime-counts-twice](ipfix-uptime-counts-twice.md)
+- [jam-outlasts-its-end](jam-outlasts-its-end.md)
 - [journal-rot-unseen: nobody looked for rot in the journal](journal-rot-unseen.md)
 - [The benchmark's judge guessed when a node was fresh, and excused it for two minutes](judge-assumes-fresh.md)
 - [keeper-not-replaced: a keeper that lost both folders left a log short of a copy](keeper-not-replaced.md)

@@ -34,8 +34,10 @@ public final class AnswerWindow {
    * @param receivedBytes of all large answers until then
    * @param untilMillis an answer that has not come by then takes no more room
    * @param leastBytes the answer is taken to have so many, however small the others are
+   * @param dueBytes of this answer and those before it
    */
-  private record Asked(long atMillis, long receivedBytes, long untilMillis, int leastBytes) {}
+  private record Asked(
+      long atMillis, long receivedBytes, long untilMillis, int leastBytes, long dueBytes) {}
 
   private record Rate(long atMillis, double bytesPerMilli) {}
 
@@ -95,8 +97,7 @@ public final class AnswerWindow {
   private long asked(int peer, long id, int leastBytes) {
     long nowMillis = clock.uptimeMillis();
     long dueBytes = inFlightBytes(0) + Math.max(leastBytes, likelyBytes);
-    long busyMillis =
-        isWide() ? 0 : Math.min(Timing.PROMISE_MILLIS, Math.round(2 * dueBytes / bestRate()));
+    long busyMillis = busyMillis(dueBytes);
     lastAskedMillis = nowMillis;
     if (open.size() == MOST_REMEMBERED) {
       open.values().removeIf(it -> it.untilMillis <= nowMillis);
@@ -104,9 +105,24 @@ public final class AnswerWindow {
     if (open.size() < MOST_REMEMBERED) {
       open.put(
           new Question(peer, id),
-          new Asked(nowMillis, receivedBytes, nowMillis + TARGET_MILLIS + busyMillis, leastBytes));
+          new Asked(
+              nowMillis,
+              receivedBytes,
+              nowMillis + TARGET_MILLIS + busyMillis,
+              leastBytes,
+              dueBytes));
     }
     return busyMillis;
+  }
+
+  /** The uptime until which to wait for an open question, by the link's rate as it is now. */
+  public long dueMillis(int peer, long id) {
+    Asked asked = open.get(new Question(peer, id));
+    return asked == null ? Long.MAX_VALUE : asked.atMillis + busyMillis(asked.dueBytes);
+  }
+
+  private long busyMillis(long dueBytes) {
+    return isWide() ? 0 : Math.min(Timing.PROMISE_MILLIS, Math.round(2 * dueBytes / bestRate()));
   }
 
   public void answered(int peer, long id, long bytes) {

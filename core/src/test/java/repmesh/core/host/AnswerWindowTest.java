@@ -31,6 +31,18 @@ class AnswerWindowTest {
   }
 
   @Test
+  void aQuestionThatWasAskedInAJamIsDueOnceTheLinkIsFree() {
+    answer(1, 10_000, 4_000);
+    long askedMillis = nowMillis;
+    assertThat(window.askedUrgently(1, 2)).isGreaterThan(5_000);
+    assertThat(window.dueMillis(1, 2)).isGreaterThan(askedMillis + 5_000);
+
+    answer(2, 100_000, 100);
+
+    assertThat(window.dueMillis(1, 2)).isLessThan(askedMillis + 500);
+  }
+
+  @Test
   void aSlowLiarDoesNotNarrowAWideLink() {
     answer(1, 250_000, 20);
     answer(2, 10_000, 5_000);

@@ -53,6 +53,8 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
               .formatted(machine, reach.narrowMillis(machine)));
     }
     if (reach.connectedMillis(machine) >= FRESH_MILLIS
+        // A restart between two looks breaks no connection.
+        && world.nowMillis() - machine.startedMillis() >= FRESH_MILLIS
         && machine.sinceClockJumpedMillis() >= DOUBT_MILLIS
         && machine.core().condition() != Condition.FRESH
         && world.members().stream()
