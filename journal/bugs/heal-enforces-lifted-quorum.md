@@ -12,4 +12,4 @@
 
 **Cost.** At a `stale` node, a quorum that took over 10 s to build is `local` 2 s later. Nothing changes at a current node, or for a certified block.
 
-The rule has since been widened to [a node that reads the heartbeats as late as the pages](far-behind-blocks.md#the-second-fix-an-old-block-waits).
+As it first landed, it also held back for 2 s the quorums that a start recalls, which broke two tests of the suite. The rule has since been mended, and widened to [a node that reads the heartbeats as late as the pages](far-behind-blocks.md#the-second-fix-an-old-block-waits).
