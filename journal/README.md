@@ -271,6 +271,7 @@ Folders:
 **Rosters**
 
 - [Attacking the handover and the upgrade on real processes](attacking-the-handover.md)
+- [Do the seeds find the bugs of closings?](seeds-that-find-closings.md)
 
 **Credibility**
 

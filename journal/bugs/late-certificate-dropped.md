@@ -12,6 +12,8 @@
 
 A node recalls nothing unless it saw the old seats sign the closing, under 10 s ago. The first attempt asked only for the 10 s. But nodes that liars have kept on a roster two terms old can be in step with the latest change, and with the liars could be W − f seats.
 
+**Why the old roster's liars cannot steer it.** A node reads its evidence by the old weights once, as the term ends. Until that moment the old roster was in force, and its liars were under 20%, or they could have certified anything themselves. So a quorum of 21% then had an honest accuser. Liars who come to own that roster later have nothing to work on: what is recalled is fixed by then, and no message adds to it. To be late does not help them, since a node recalls only within 10 s of the change. What is assumed is that the old roster stays under 20% for those 10 s.
+
 **Cost.** One pass over the open claims at each change. A bare quorum that was claimed just before seats began to count now blocks, as it would have a second earlier. If only some seats recall one, they state no ceiling time for up to 5 s. Nothing that is sent changes. Earlier releases recall nothing, but count what W − f seats do.
 
 **Test.** `LateCertificatesTest`. One node gets the certificate and is cut off, and the others add seats. Its four cases failed before. `aQuorumThatFewSeatsHadFoundIsNotCarriedOver` shows the other side.
