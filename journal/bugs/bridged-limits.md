@@ -8,6 +8,6 @@
 
 **Fix.** They have them, and their chain at prerouting passes over what comes from a bridge, or from a VLAN or macvlan on one. It does the same for a flowtable's devices, whose packets a limit had metered twice.
 
-**Cost.** A packet that enters two bridges of one machine is metered twice. A new port is unmetered for up to a second. The kernel of the tests has no VLANs, so that part is untried.
+**Cost.** A packet that enters two bridges of one machine is metered twice. By reading, what IPsec unpacks from a bridge's packets is no longer metered. A new port is unmetered for up to a second. The kernel of the tests has no VLANs, so that part is untried.
 
 **Test.** `NftablesRepairIT.aLimitHoldsAcrossABridge`, `shadowModeCountsWhatCrossesABridge` and `andOnlyOnceWhatEndsAtIt`.

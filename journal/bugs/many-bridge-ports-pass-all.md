@@ -8,6 +8,6 @@
 
 **Fix.** The ports go to one chain, and are made anew only when they change. The script goes to `nft` on its input. A loss of events during the node's own script raises no doubt. The warning quotes `nft`.
 
-**Cost.** Someone else's edit of an element is missed if it falls in a script whose events overflow. The next renewal restores what was deleted.
+**Cost.** Someone else's edit of an element is missed if it falls in a script whose events overflow. The next renewal restores what was deleted. With 400 ports or more, a new port still brings about 30 s of transactions, probably as the two tables overflow each other's events. No packet passed meanwhile.
 
 **Test.** `NftablesRepairIT.hundredsOfPortsAreFilteredThoughAnAllowCutsABlockIntoManyLengths`, and the case.

@@ -10,7 +10,7 @@
 
 **The first fix was worse.** Every batch of that age waited for as long as the node was `stale` and out of touch, and its attacks counted as untold. A second tester showed that a cut-off node then lost local blocks: of a visitor during its restart (restart-in-a-cut-loses-local-blocks), and of a burst that had only queued (burst-in-a-cut-is-withheld).
 
-**Left.** A node that returns into a cut of over 20 s [still undoes the lift](../../docs/limits.md#at-the-sensor), as the case can show with `cut`. A cure would give the node such verdicts for its own decision only, which takes a new kind of post. It was not tried.
+**Left.** A node that returns into a cut of over 20 s [still undoes the lift](../../docs/limits.md#at-the-sensor). A cure would give the node such verdicts for its own decision only, which takes a new kind of post. It was not tried.
 
 **Cost.** After a restart in a cut, what the sensor saw meanwhile is blocked 20 s later.
 

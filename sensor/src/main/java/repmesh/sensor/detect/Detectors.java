@@ -406,10 +406,11 @@ public final class Detectors {
             : null;
     long endedMillis = endedMillis(finding);
     // Tries are kept by whole seconds, but none from before a lift that was known has counted.
+    // Its date may yet move a little, as the clocks drift.
     long neededMillis =
         Math.max(
             finding.neededMillis() - (finding.atMillis() - endedMillis),
-            ends.evidenceSinceMillis(finding.entry().prefix()));
+            Math.min(endedMillis, ends.evidenceSinceMillis(finding.entry().prefix()) + 1_000));
     return new Detection(
         finding.entry(),
         finding.strength(),

@@ -262,7 +262,8 @@ class EndedBlocksTest {
   void butNotIfTheyCameInTheSecondOfALiftThatWasKnown() {
     long liftedMillis = beforeMillis / 1_000 * 1_000 + 500;
     detectors.endedBlocks().lifted(NETWORK, liftedMillis);
-    assertThat(fail(20, liftedMillis + 1, detectors::see)).hasSize(1);
+    assertThat(fail(20, liftedMillis + 100, detectors::see)).hasSize(1);
+    detectors.endedBlocks().heardTime(beforeMillis, beforeMillis + 5, beforeMillis + 6);
     assertThat(detectors.isLifted(NETWORK, Category.SCAN, now())).isFalse();
   }
 
