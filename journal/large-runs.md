@@ -27,7 +27,7 @@
 18. **Four small machines, 12 nodes, and then 100 nodes on 13.** No outage has been played above one machine since run 6. Does the unattended sequence cut and restart, now that the hosts need a firewall? And are 100 nodes, with delay between their sites and the CPU that the guide gives them, `fresh` 20 s after each outage?
 19. **The 100 again, restarted five times,** in a build that prints each step of a start. Run 18 took 36 s, on 80 cores that were full. Which steps take that time, and do the compilers, the gap or the sensors' retries set it? On 32 cores every step would wait for a processor.
 20. **Run 18 again, with its cures, on 13 machines,** so that a node has the core that the guide gives it. Are all `fresh` in 20 s now?
-21. **500 nodes on 60 machines, with every outage.** Run 16 passed on as many. Which of run 6's failures are left, and what do the nodes spend the time on until they are `fresh`?
+21. **500 nodes on 64 machines, with every outage.** Run 20 failed only by the seconds that a start waits for CPU. Which of run 6's failures are left, and what do the nodes spend the time on until they are `fresh`?
 
 ## Method
 
