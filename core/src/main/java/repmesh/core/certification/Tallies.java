@@ -20,11 +20,6 @@ final class Tallies {
   private static final int SEATS_REVIEWED_PER_TICK = 100_000;
   private static final int LEAST_REVIEWS_PER_TICK = 64;
 
-  /**
-   * A node that is short of CPU takes one turn in a tick, and its watermark waits for the tally.
-   */
-  private static final int OVERDUE_STEPS = 6;
-
   /** The last weights under a roster, and when this node saw the next take effect. */
   private record PastTerm(Weights weights, long endMillis) {}
 
@@ -62,11 +57,6 @@ final class Tallies {
   /** Does a few milliseconds of tallying, and tells whether there is more. */
   boolean step(long nowMillis, EvidenceStore.Listener alerts) {
     boolean hasMore = evidence.step(nowMillis, alerts);
-    for (int step = 1;
-        step < OVERDUE_STEPS && hasMore && freshness.isWhole() && isOverdue(nowMillis);
-        step++) {
-      hasMore = evidence.step(nowMillis, alerts);
-    }
     hasMore |= recount.step(alertedMillis, nowMillis);
     long owedSinceMillis = evidence.owedSinceMillis();
     if (owedSinceMillis > notedAtMillis) {
@@ -78,11 +68,6 @@ final class Tallies {
     }
     talliedMillis = recount.mayHideAQuorum() ? talliedMillis : alertedMillis;
     return hasMore;
-  }
-
-  /** Whether a tally has been owed for over 10 s, as that of the loaded runs always has. */
-  boolean isOverdue(long nowMillis) {
-    return evidence.owedSinceMillis() < nowMillis - Timing.PROMISE_MILLIS;
   }
 
   /** Every quorum that was in this node's reach by this time has raised its alert. */
