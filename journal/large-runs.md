@@ -28,6 +28,7 @@
 19. **The 100 again, restarted five times,** in a build that prints each step of a start. Run 18 took 36 s, on 80 cores that were full. Which steps take that time, and do the compilers, the gap or the sensors' retries set it? On 32 cores every step would wait for a processor.
 20. **Run 18 again, with its cures, on 13 machines,** so that a node has the core that the guide gives it. Are all `fresh` in 20 s now?
 21. **500 nodes on 64 machines, with every outage.** Run 20 failed only by the seconds that a start waits for CPU. Which of run 6's failures are left, and what do the nodes spend the time on until they are `fresh`?
+22. **100 nodes with the evidence of 500, restarted four times.** Run 21 waited 12 s for the pass over the loaded runs alone. Does giving that pass more of each turn bring `fresh` sooner on full machines, or only delay the certificates?
 
 ## Method
 
