@@ -29,6 +29,7 @@
 20. **Run 18 again, with its cures, on 13 machines,** so that a node has the core that the guide gives it. Are all `fresh` in 20 s now?
 21. **500 nodes on 64 machines, with every outage.** Run 20 failed only by the seconds that a start waits for CPU. Which of run 6's failures are left, and what do the nodes spend the time on until they are `fresh`?
 22. **100 nodes with the evidence of 500, restarted four times.** Run 21 waited 12 s for the pass over the loaded runs alone. Does giving that pass more of each turn bring `fresh` sooner on full machines, or only delay the certificates?
+23. **Run 20 again, with two cores a node,** on the day's last code. Its machines were full for 20 s after each start. Does a mesh with room keep every promise through the outages, and so what must the guide advise?
 
 ## Method
 
@@ -58,6 +59,11 @@ A tenth of the seats collude and are `--selfish`, and a guest joins for every fi
 | 15 | `514f5c06` | 500, 72 | 4.6; 9.7 | 2.7 | 0.69 | **broken:** 7 late blocks and 2 late lifts, at one `stale` node | 58 |
 | 16 | `d486afbd` | 500, 60 | 2.7; 4.4 | 2.6 | 0.44 | kept | 43 |
 | 17 | `7cd0dd55` | **1,000,** 200 | 2.2; 8.8 | 1.7 | 0.64 | **kept,** narrowly: the slowest block took 9.5 s | 199 |
+| 18 | `9f13d3b8` | 100, 10; `outages-and-restart --warmup 40 --seconds 300`, as below too | 1.1; 15.5 | 9.7 | 0.56 at worst | **broken** after the restart of all: 1,732 late blocks, 1 missing, 4 false, 230 lifted, 9 late lifts. Three outages took over 20 s | 1 + 11 |
+| 19 | `9f13d3b8` | 100, 10; five restarts | | | | not judged | 12 |
+| 20 | `44b542f8` and `4673ba61` | 100, 13 | 0.9; 4.8 | 2.5 | | **broken** only by the time to `fresh`: 20.3 and 25.9 s | 14 |
+| 21 | `26f0dbbd` | 500, 64 | 3.4; 33 | 22 | 0.47 calm, 0.89 in a start | **broken:** 5,980 late blocks, 7 missing, 12 false, 540 lifted, 16 late lifts. Three outages took over 20 s | 78 |
+| 22 | `9d514ca2` | 100, 13; rate 450, four restarts | | | | not judged | 15 |
 
 Counted from the 200, no breach of runs 2 and 4 was at a node that said `fresh`. That count is a lower bound: a node that takes over 3 s to give its status counts as not fresh. [Where run 4's time went](where-the-time-goes.md).
 
@@ -180,6 +186,23 @@ Many changes came between them, so this shows none alone. Their own pages do: [a
 **Run 17 is the first of over 500 nodes to pass.** All were `fresh` 20 s after their start, and nine machines in ten after 15. One node said `stale` under load, for about a second. [Where its time went](where-the-time-goes.md#a-thousand-nodes-after-the-speed-work-7cd0dd55).
 
 Starting its 200 machines took 69 of its 199 core-hours, and the 52 s of waiting and auditing after the load took 23.
+
+## Runs 18 to 23: outages again
+
+From run 18 on the judge [excuses a node for 20 s](bugs/judge-assumes-fresh.md), and not for two minutes. Runs 19 to 22 were of builds that also printed each step of a start. No run lost an entry, or left one unacknowledged.
+
+| until all are `fresh`, s | promised | run 18: 100, 0.8 core each | run 20: 100, 1 core | run 21: 500, 1 core |
+|---|--:|--:|--:|--:|
+| a site has its power back | 20 | 24.0 | 20.3 | 35.2 |
+| a cut of 30% is healed | 10 | 16.3 | 8.8 | 16.9 |
+| a wiped node starts | 20 | 36.4 | 6.5 | 17 for half, and one not before the restart of all |
+| all start | 20 | 36.3 | 25.9 | 46 for most, and 100 for the last |
+
+- **Run 18's cut and wipe were not short of CPU.** The history came in small batches, and a node's own log waited behind all other gaps. `4673ba61` cures both. Run 20 also had a quarter more CPU, so it shows no cure alone.
+- **A start is.** [Its steps, and what was tried](restart-of-all.md).
+- **Run 21's heal made the larger side `stale` too,** for some seconds.
+- Counted from the 200, runs 18 and 20 had no breach at a `fresh` node. Run 21 had 632. Of those, 625 late blocks and 5 late lifts were at three wiped nodes, for under half a second each, while their streams still sent their state again. Their lists were right. One in eight of those blocks was traced. The other two were real: a heal showed two cleared blocks for up to 0.6 s.
+- The missing and false blocks of run 18 go once the retried clears count from their 200, but for one lift that was 2 s old at the kill and came back at `stale` nodes.
 
 ## What changed between runs 9 and 11
 
