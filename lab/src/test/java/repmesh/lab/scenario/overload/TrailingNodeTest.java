@@ -58,6 +58,19 @@ class TrailingNodeTest {
   }
 
   @Test
+  void theHeartbeatsInItsCertificatesKeepItFreshUntilItsPagesAreHalfAMinuteOld() {
+    slowDown(late, 0.3);
+
+    for (int second = 1; second <= 25; second++) {
+      load(1);
+      assertThat(ScriptedMesh.isFresh(late)).as("fresh after %d s", second).isTrue();
+    }
+    load(15);
+
+    assertThat(ScriptedMesh.isFresh(late)).isFalse();
+  }
+
+  @Test
   void liarsThatKeepTheirCertificatesAndTheirLinksQuietCostItLittle() {
     for (SimulatedMachine liar : mesh.seats(SEATS - 4, SEATS - 1)) {
       liar.intercept((to, frame) -> to.equals(late) ? null : frame);
