@@ -124,6 +124,7 @@ Folders:
 - [Logs on nodes that are short of CPU](slow-holders.md)
 - [The simulator starves seats of CPU and of bandwidth](simulated-overload.md)
 - [Votes first](votes-first.md): *partly replaced by [certificates-ahead](certificates-ahead.md)*
+- [What a node does first after an outage](after-an-outage.md)
 - [What outages cost a large mesh](outages-of-a-large-mesh.md)
 - [Where a restart of all spends its time](restart-of-all.md)
 - [Why a mesh waited while CPU was idle](waiting-on-idle-cores.md)

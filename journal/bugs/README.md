@@ -768,6 +768,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [silence-silences-alerts](silence-silences-alerts.md)
 - [silent-seat-bars-takeover: after many new keys, one silent seat hid the old logs' ends](silent-seat-bars-takeover.md)
 - [six-tabs](six-tabs.md)
+- [A node that skipped ahead took its relay for stuck](skipping-looks-like-a-stuck-relay.md)
 - [slices-miss-syn-flood](slices-miss-syn-flood.md)
 - [slow-backlog-makes-majority-stale](slow-backlog-makes-majority-stale.md)
 - [slow-catch-up-at-size: a node that had been slow for 15 s stayed stale for most of a minute](slow-catch-up-at-size.md)
@@ -798,6 +799,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [stale-policy-passes-for-empty](stale-policy-passes-for-empty.md)
 - [A stale node passed on a confirmation that was posted in its cut](stale-publishes.md)
 - [stale-sampling-rate](stale-sampling-rate.md)
+- [A late node stayed `stale`, though its certificates had the heartbeats that it lacked](stale-with-the-heartbeats-in-hand.md)
 - [stall-in-repair-ends-writes: a stall of 8 s during repair ended all writes until a restart](stall-in-repair-ends-writes.md)
 - [stand-in-loses-events](stand-in-loses-events.md)
 - [start-accuses-allowed](start-accuses-allowed.md)
