@@ -20,20 +20,21 @@ With all but the second row, and with other changes and 13 machines in place of 
 ## The simulator at the prices of 1,000 seats
 
 A throwaway harness ran 50 seats in about six cells, with the timers of 1,000, and signatures and filing at 20 times their price. Speeds differed by 15% each way. Each seat posted five times a second and retried, and five attacks a second reached a quorum. A restarted node was 2.5 times as slow, fading over 20 s, and started after 4 to 7 s.
-One seed each, at `c70dadfb`. Times are seconds from the end of the fault.
+One seed each, at `c70dadfb` unless a row says otherwise. Times are seconds from the end of the fault.
 
 | fault | a calm node's load | all `fresh` | none `partial` | the last 503 | the slowest block |
 |---|--:|--:|--:|--:|--:|
 | 30% cut off for 60 s | 27% | 1.2 | 11 | 14 | 3.5 |
 | | 58% | 10.4 | 27 | 20 | 7.0 |
 | the same, and marks and repair wait for the refill | 58% | 11.0 | 24 | 19 | 5.8 |
+| 30% cut off for 50 s, with all four changes | about 70% | 13.6 | 24 | 21 | 6.4 |
 | A restart of all | 58% | 28 | 28 | 35 | |
 
-The model missed the small batches, since it has few claims, and no node as starved as real ones on a full machine. **The prices of 3,000 seats, and loads over 58%, were not run.**
+The model missed the small batches, since it has few claims, and no node as starved as real ones on a full machine. **The prices of 3,000 seats, and loads over 70%, were not run.**
 
 ## What is left
 
 - **The larger side's watermark falls behind at a heal.** Among 500 real nodes all were `stale` from 11 to 15 s after it, and in the model at 58% it came within a second of that. W of its seats must take in the smaller side's verdicts, and certify what those complete, while the gap is over a second. The median node's core was idle most of the time, so by reading the slowest seats set the pace. That is not traced.
-- **That backlog comes mostly by pulls,** which compete with heartbeats: 6.2 GB against the refill's 1.7 in that run. The refill takes pulls over only at a node that is out of touch. To do so sooner was not tried.
+- **That backlog comes mostly by pulls,** which compete with heartbeats: 6.2 GB against the refill's 1.7 in that run. The refill takes pulls over only at a node that is out of touch. To do so for old pages, once over *f* logs lack some, gained nothing in the model: the larger side was `stale` for 2.3 s, against 2.5. It was left out.
 - **Repair still fetches most of a held log's refilled pages again.** It could prove them from the spool.
 - **A start waits for CPU,** half of which goes to the compilers.
