@@ -34,7 +34,7 @@ The model missed the small batches, since it has few claims, and no node as star
 
 ## What is left
 
-- **The larger side's watermark falls behind at a heal.** Among 500 real nodes all were `stale` from 11 to 15 s after it, and in the model at 58% it came within a second of that. W of its seats must take in the smaller side's verdicts, and certify what those complete, while the gap is over a second. The median node's core was idle most of the time, so by reading the slowest seats set the pace. That is not traced.
+- **The larger side's watermark falls behind at a heal.** Among 500 real nodes all were `stale` from 11 to 15 s after it. The model does the same at 70% load, for 2.5 s. There no sweep ends for the 7 s that the smaller side's verdicts take to come in. The quorums that those complete then hold the watermark at the time of the heal until they are certified, which takes 4 s more at the congested gap. The real run is not traced.
 - **That backlog comes mostly by pulls,** which compete with heartbeats: 6.2 GB against the refill's 1.7 in that run. The refill takes pulls over only at a node that is out of touch. To do so for old pages, once over *f* logs lack some, gained nothing in the model: the larger side was `stale` for 2.3 s, against 2.5. It was left out.
 - **Repair still fetches most of a held log's refilled pages again.** It could prove them from the spool.
 - **A start waits for CPU,** half of which goes to the compilers.
