@@ -37,4 +37,4 @@ The model missed the small batches, since it has few claims, and no node as star
 - **The larger side's watermark falls behind at a heal.** Among 500 real nodes all were `stale` from 11 to 15 s after it. The model does the same at 70% load, for 2.5 s. There no sweep ends for the 7 s that the smaller side's verdicts take to come in. The quorums that those complete then hold the watermark at the time of the heal until they are certified, which takes 4 s more at the congested gap. The real run is not traced.
 - **That backlog comes mostly by pulls,** which compete with heartbeats: 6.2 GB against the refill's 1.7 in that run. The refill takes pulls over only at a node that is out of touch. To do so for old pages, once over *f* logs lack some, gained nothing in the model: the larger side was `stale` for 2.3 s, against 2.5. It was left out.
 - **Repair still fetches most of a held log's refilled pages again.** It could prove them from the spool.
-- **A start waits for CPU,** half of which goes to the compilers.
+- **A start waits for CPU,** half of which goes to the compilers. Among 500 the replay took 14 s, and while frames wait it gets one step a tick.
