@@ -35,6 +35,7 @@ It could hold out until too few seats are left for there to have been a certific
 ## What is left
 
 - Liars may be the only vouchers that come back, if a certificate was made of counts and not of whole endorsements. Honest seats that counted it have notes, but may lack the pages.
+  No rule brings that block back: one honest note and f liars' look like f + 1 votes for a quorum that never had a certificate. The seat could only stay silent about ceilings, and so keep the mesh `stale` until the seats that are down return or the block would have ended. Liars that fork before a restart of all could then cause that too. It was not built.
 - A lift that took the word of seats which now stay down may be marked as waiting, until they are back or W − f seats recall it.
 - A node that restarts alone is `stale`. It enforces as `local` the blocks that it vouched for, and may show a block again whose lift it had not saved.
 

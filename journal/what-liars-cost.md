@@ -30,6 +30,8 @@ That liar ran the ordinary node, which refuses confirmations well before others 
 | what | memory | CPU |
 |---|---|---|
 | a verdict of confidence 0 | its page's row, 8 bytes a page | as any entry that is read |
+| [right findings without room](bugs/full-room-hides-others-rights.md) | 72 bytes for each prefix in the table, and 52 N² bytes, outside the room | as scoring |
+| top-ups of honest verdicts | [three quarters of the heap](bugs/recount-overfills-heap.md), with all other blocks | a recount |
 | scoring | the room | 1,620 units of work a millisecond, about a sixth of a core |
 | quorums that liars make of honest confirmations | 32,768 findings, 4,096 that judge, and those that debts rest on. They are outside the room | a review each minute. With 32,000, a status took up to 0.9 s |
 
