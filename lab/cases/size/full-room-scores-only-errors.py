@@ -29,7 +29,8 @@ def main(apart=False):
         own = prefixes(500_000, 60_000)
         parts = [own[i:i + 5000] for i in range(0, len(own), 5000)]
         # Confirmations come first, while they have no verdict to score and so pass the check of the room.
-        codes = each(parts, lambda part: confirm(flooder, "benign", part))
+        # A node lets 40,000 wait for their page at once.
+        codes = [code for half in (parts[:6], parts[6:]) for code in each(half, lambda part: confirm(flooder, "benign", part))]
         each(parts, lambda part: flooder.say("attack", part, 0.1))
         say("the flood's posts:", codes)
         need(codes.count(200) >= 10, "too little of the flood was taken")
