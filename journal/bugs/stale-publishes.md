@@ -8,7 +8,9 @@
 
 **Fix.** `Author` signs a confirmation only once W seats' heartbeats are newer than its post. So one that is posted after a cut began is never signed during it, and is dropped when the node turns stale. Verdicts pass the confirmations that wait. One that times out keeps waiting until it is 10 s old, or a node that reads heartbeats 5 s late could never confirm. Nothing that is sent has changed.
 
-**What it costs.** A confirmation waits for the next heartbeats, up to 0.75 s and a tick more, and so does a lift that needs a `benign` one. Over slow links it waits for one more trip.
+**What it costs.** A confirmation waits for the next heartbeats, and so does a lift that needs a `benign` one. Among seven real nodes on three crowded cores its 200 took 0.62 and 0.75 s in the median, where it had taken 0.23 s, and 1.0 s at worst. Over slow links it waits for one more trip. A node lets 40,000 wait at once, and answers more with 429.
+
+**What it turned up.** In two seeds of the simulator a clock stepped between a signature and its 200. The node rightly refused, but had not yet told its listener that it was stale. It now tells it first.
 
 ## What is left
 

@@ -13,6 +13,7 @@ import repmesh.core.host.Timing;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.replication.Outcome;
 import repmesh.core.roster.Rules;
+import repmesh.core.status.Condition;
 import repmesh.core.testing.TestNode;
 import repmesh.testing.KnownBug;
 
@@ -74,6 +75,17 @@ class LateWordsTest {
 
     Ring.require(!Story.isFresh(story.mesh.node(6)), "it is still stale");
     assertThat(story.mesh.node(5).core().lastPage(6).number()).isZero();
+  }
+
+  @Test
+  void aNodeSaysThatItIsStaleBeforeItRefusesAConfirmationForThat() {
+    TestNode author = new Story(7, 1).mesh.node(6);
+    author.stepClock(60_000);
+
+    List<Outcome> answer = author.post(null, Story.verdict(Kind.CONFIRM_ATTACK, TARGET));
+
+    assertThat(answer).containsExactly(new Outcome.NotFresh(false));
+    assertThat(author.conditions()).endsWith(Condition.STALE);
   }
 
   @Test
