@@ -606,6 +606,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [outcome-counts-twice](outcome-counts-twice.md)
 - [outcomes-block-renewal](outcomes-block-renewal.md)
 - [outcomes-keep-out-import](outcomes-keep-out-import.md)
+- [An attack that outdid older clears took the mark off newer ones](outdone-proof-unmarks-a-lift.md)
 - [output-eats-dot-new](output-eats-dot-new.md)
 - [A command's output replaced a private key](output-replaces-key.md)
 - [over-rate](over-rate.md)

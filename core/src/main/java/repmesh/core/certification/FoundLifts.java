@@ -392,6 +392,14 @@ public final class FoundLifts {
       lift.forgetProof();
       proven.remove(prefix);
     }
+    // An attack has outdone only the proven clears. The newer ones have waited all the same.
+    if (lift.provenMillis != NEVER
+        && toBeatMillis >= lift.provenMillis
+        && toBeatMillis > times.clearMillis()
+        && toBeatMillis < lift.quorumMillis) {
+      lift.forgetProof();
+      proven.remove(prefix);
+    }
     boolean isOutdone = toBeatMillis >= lift.leadingMillis();
     if (newestMillis < lift.quorumMillis
         || certifiedMillis >= lift.leadingMillis()

@@ -8,6 +8,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.entry.Kind;
 import repmesh.core.roster.Rules;
 import repmesh.core.testing.TestNode;
+import repmesh.core.wire.MessageType;
 
 /** Clears wait for seats that are down. Among 11, three seats make a quorum. */
 class AccusersOfALiftTest {
@@ -41,6 +42,26 @@ class AccusersOfALiftTest {
     story.always(RULES.lifeMillis(), node -> node.number() >= 8 || Story.blocks(node));
     story.mesh.run(20_000);
     story.await(node -> !Story.lists(node));
+  }
+
+  /** The first clears may lift, but get no certificate before the attack that outdoes them. */
+  @Test
+  void newerClearsStayMarkedWhenAnAttackOutdoesOnlyTheOlder() {
+    story.mesh.filter((_, _, frame) -> MessageType.of(frame) != MessageType.CLAIM);
+    story.say(Kind.CLEAR, TARGET, 3, 6);
+    story.mesh.run(1_500);
+    Liar late = story.capture(10);
+    long attackMillis = story.mesh.nowMillis();
+    story.mesh.filter((from, _, frame) -> from != 10 && MessageType.of(frame) != MessageType.CLAIM);
+    story.mesh.nodes().subList(8, 10).forEach(TestNode::kill);
+    story.say(Kind.ATTACK, TARGET, 0, 2);
+    story.say(Kind.CLEAR, TARGET, 3, 6);
+    story.mesh.run(6_000);
+
+    late.show(_ -> true, attackMillis, Story.verdict(Kind.ATTACK, TARGET));
+    story.mesh.run(500);
+
+    story.always(3_000, node -> node.core().decisions().isInDoubt(TARGET));
   }
 
   private void clearWhileThreeAreDown() {
