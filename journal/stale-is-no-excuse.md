@@ -12,7 +12,7 @@ A `stale` node may keep an old answer, but may not change to a wrong one. To fai
 
 ## What went uncounted
 
-The old `lab/promises` was run on the new plants too. It passed them, but for the two where another rule broke by the way.
+The old `lab/promises` was run on the new plants too. It passed them, but for three where another rule broke by the way.
 
 | id | what passed | now | shown by |
 |---|---|---|---|

@@ -143,8 +143,8 @@ class LogRules(History):
             for one in request["tries"] if node not in self.hostile and not request["entries"][0][1].startswith("is-") else []:
                 if any(line["t"] < one["t1"] and one["t0"] < line["t"] + DUE for line in self.of["thinned"]):
                     continue  # item 27 gives 10 s to find the way round a cut
-                has_written = writes_from[node, max(t for t in started[node] if t <= one["t0"])] < one["t0"]
-                if self.can_write(node, one["t0"], one["t1"]) and (has_written or self.must_have_resumed(node, one["t0"], one["t1"])):
+                if self.can_write(node, one["t0"], one["t1"]) and (writes_from[node, max(t for t in started[node] if t <= one["t0"])] < one["t0"]
+                                                                   or self.must_have_resumed(node, one["t0"], one["t1"])):
                     self.found.tested["available"] += 1
                     waits.append(one["t1"] - one["t0"])
                     if one["code"] != 200 and not (one["code"] == 429 and self.was_hasty(node, one["t1"])):
