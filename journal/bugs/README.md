@@ -712,6 +712,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [restarted-sensor-undoes-clears](restarted-sensor-undoes-clears.md)
 - [restarted-sensor-waits-behind-backlog](restarted-sensor-waits-behind-backlog.md)
 - [restated-local-lost: a restated verdict made no local block](restated-local-lost.md)
+- [restore-of-all](restore-of-all.md)
 - [restored-backup-ignored: a backup beside a newer store was never read](restored-backup-ignored.md)
 - [retention-deletes-unarchived: a quiet log was deleted, and reached no archive](retention-deletes-unarchived.md)
 - [retire-while-fetching: a roster took a log's only copies while its other holders fetched](retire-while-fetching.md)
