@@ -133,6 +133,15 @@ class JudgeTest {
   }
 
   @Test
+  void aBlockThatIsMissingAtStaleNodesIsJudgedAgainFromThe200() {
+    accuse();
+    IntStream.rangeClosed(0, APART).forEach(it -> run.notFresh.add(new Outage(it, 0, 1_000_000)));
+    assertBroken("missing_blocks");
+    assertThat(figure("at_fresh_nodes/missing_blocks")).isZero();
+    assertThat(figure("from_200/missing_blocks")).isEqualTo(1);
+  }
+
+  @Test
   void aFreshNodeThatLacksOnlyVerdictsWithoutTheir200IsToldApartButStillBreaksTheRun() {
     accuse();
     run.setbacks.add(new Setback(2, true, 0, 1, Fate.ACKNOWLEDGED, 25_000));

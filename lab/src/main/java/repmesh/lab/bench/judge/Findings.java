@@ -88,8 +88,8 @@ final class Findings {
 
   private final Map<Breach, SortedSet<String>> atFreshNodes = new EnumMap<>(Breach.class);
 
-  /** The prefixes of which a node was wrong while it said that it was fresh. */
-  final Set<String> wrongAtFreshNodes = new HashSet<>();
+  /** The prefixes that a fresh node had wrong, or whose block was false or missing at any node. */
+  final Set<String> toJudgeAgain = new HashSet<>();
 
   /** An attacker is blocked once every node shows it, and an innocent once any does. */
   void count(Truth truth, boolean anywhere, boolean everywhere) {
@@ -130,7 +130,7 @@ final class Findings {
 
   void addAtFreshNode(Breach breach, String prefix, String example) {
     atFreshNodes.computeIfAbsent(breach, _ -> new TreeSet<>()).add(example);
-    wrongAtFreshNodes.add(prefix);
+    toJudgeAgain.add(prefix);
   }
 
   SortedSet<String> atFreshNodes(Breach breach) {

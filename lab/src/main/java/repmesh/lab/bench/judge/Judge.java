@@ -36,7 +36,7 @@ public final class Judge {
   /**
    * All that is known of a run. It kept its promises if nothing is {@code broken}.
    *
-   * @param fromAcks of the prefixes that a fresh node had wrong, with verdicts counted from the 200
+   * @param fromAcks of the prefixes that were wrong, with verdicts counted from the 200
    */
   record Judgement(
       Findings all,
@@ -76,13 +76,12 @@ public final class Judge {
         all, fromAcks, byTag, deliveries, credibility, outages, broken(deliveries, fromAcks));
   }
 
-  /** A late mesh is late to acknowledge too. This tells that from a fresh node's wrong answer. */
+  /** A late mesh is late to acknowledge too. This tells that from a wrong answer. */
   private Findings judgeFromAcks(WeightBounds credibility, long clockErrorMillis) {
-    if (all.wrongAtFreshNodes.isEmpty()) {
+    if (all.toJudgeAgain.isEmpty()) {
       return new Findings();
     }
-    Set<Prefix> wrong =
-        all.wrongAtFreshNodes.stream().map(Prefix::parse).collect(Collectors.toSet());
+    Set<Prefix> wrong = all.toJudgeAgain.stream().map(Prefix::parse).collect(Collectors.toSet());
     var again = new Judge(trace, terms.judging(wrong::contains), recordings);
     again.play(credibility, clockErrorMillis, true);
     return again.all;

@@ -340,6 +340,9 @@ final class PrefixJudge {
                 fresh == null ? "at no fresh node" : fresh);
     tell(found -> {
       found.add(breach, phase.fromMillis(), example);
+      if (breach == Breach.FALSE_BLOCKS || breach == Breach.MISSING_BLOCKS) {
+        found.toJudgeAgain.add(prefix);
+      }
       if (fresh != null) {
         found.addAtFreshNode(breach, prefix, example);
       }

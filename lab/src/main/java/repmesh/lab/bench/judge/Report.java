@@ -76,6 +76,9 @@ public final class Report {
     judgement.byTag().forEach((tag, findings) -> putFindings(tags.putObject(tag), findings));
     putAtFreshNodes(json.putObject("at_fresh_nodes"), all);
     putAtFreshNodes(json.putObject("at_fresh_nodes_from_200"), judgement.fromAcks());
+    json.putObject("from_200")
+        .put("missing_blocks", judgement.fromAcks().count(Breach.MISSING_BLOCKS))
+        .put("false_blocks", judgement.fromAcks().count(Breach.FALSE_BLOCKS));
     judgement.broken().forEach(json.putArray("broken")::add);
   }
 
