@@ -45,6 +45,6 @@ Of 151 seeds from 8100000 on, with 5 founders on `514f5c06`, four failed:
 
 After the fixes of the time, the first 130 of those ran again, on other paths. One failed, by late-certificate-dropped.
 
-Without overload, `--scenario long-sleep --nodes 5` fails seeds 8200014 and 8200019, before those fixes and after. In both the only keepers were suspended unawares for over 10 minutes, and the mesh goes on by their time. A `fresh` node then shows as `local` a block whose certificate is overdue by the real time, or one that has ended by it. By reading, that is [the limit of unreported suspensions](../docs/limits.md#time-and-rosters), which the judge does not excuse there.
+Without overload, `--scenario long-sleep --nodes 5` fails seeds 8200014 and 8200019, before those fixes and after. In both the only keepers were suspended unawares for over 10 minutes, and the mesh goes on by their time. A `fresh` node then shows as `local` a block whose certificate is overdue by the real time, or one that has ended by it. By reading, that is [the limit of unreported suspensions](../docs/limits.md#time-and-rosters), which the judge does not excuse there. That reading was [half wrong](bugs/local-after-a-long-sleep.md).
 
 In an earlier form of the scenario, two connected nodes of 76 differed on a lift for 10 s. That run was not kept.

@@ -19,11 +19,13 @@ final class LocalBlockCheck implements Watcher, Clients.Listener {
 
   private final World world;
   private final HoldCheck holds;
+  private final UnseenSleep sleep;
   private final Map<Accusation, Long> lastMillis = new HashMap<>();
 
-  LocalBlockCheck(World world, HoldCheck holds) {
+  LocalBlockCheck(World world, HoldCheck holds, UnseenSleep sleep) {
     this.world = world;
     this.holds = holds;
+    this.sleep = sleep;
   }
 
   @Override
@@ -40,7 +42,10 @@ final class LocalBlockCheck implements Watcher, Clients.Listener {
   public void blockedLocally(SimulatedMachine machine, Prefix prefix) {
     // A request can wait for some seconds before its page is stamped.
     long oldestMillis = world.nowMillis() - world.rules().lifeMillis() - BlockCheck.PROMISED_MILLIS;
-    if (lastMillis.getOrDefault(new Accusation(machine, prefix), Long.MIN_VALUE) < oldestMillis) {
+    long accusedMillis = lastMillis.getOrDefault(new Accusation(machine, prefix), Long.MIN_VALUE);
+    if (accusedMillis < oldestMillis
+        && (accusedMillis < oldestMillis - sleep.millisSince(accusedMillis)
+            || !machine.core().isInDoubt(prefix))) {
       holds.checkLocalReason(machine, prefix);
     }
   }

@@ -68,7 +68,7 @@ public final class Referee {
     blocks = new BlockCheck(world, reference, lifts, reach, holds);
     enforcement = new EnforcementCheck(world, reference, lifts, reach, holds);
     freshness = new FreshnessCheck(world, reach);
-    var localBlocks = new LocalBlockCheck(world, holds);
+    var localBlocks = new LocalBlockCheck(world, holds, sleep);
     List.of(lies, custody, reach, rosterCheck, holds, blocks, enforcement, localBlocks, freshness)
         .forEach(world::watch);
     world.watch(blocks.certified());
