@@ -445,6 +445,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [half-marked-page-bars-repaired: a retired liar kept nodes from saying `repaired`](half-marked-page-bars-repaired.md)
 - [half-proven-lift-stalls-mesh](half-proven-lift-stalls-mesh.md)
 - [handover-strands-acknowledged](handover-strands-acknowledged.md)
+- [heal-blocks-before-its-lift: fresh nodes showed a block that newer clears had outdone](heal-blocks-before-its-lift.md)
 - [heal-ends-read-early](heal-ends-read-early.md)
 - [heal-enforces-lifted-quorum](heal-enforces-lifted-quorum.md)
 - [heal-pauses-older-block](heal-pauses-older-block.md)
@@ -507,6 +508,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](../review-logs
 - [limits-evicted](limits-evicted.md)
 - [list-and-bird](list-and-bird.md)
 - [A backup of a running node undid a change of the allowlist](live-backup-loses-allow.md)
+- [local-after-a-long-sleep: a node was fresh on watermarks from before a suspension](local-after-a-long-sleep.md)
 - [local-block-flickers](local-block-flickers.md)
 - [local-forgery: a local read gave a forgery at an acknowledged number](local-forgery.md)
 - [local-frees-early](local-frees-early.md)

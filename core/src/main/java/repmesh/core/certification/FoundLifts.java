@@ -97,6 +97,15 @@ public final class FoundLifts {
         lift.quorumMillis, weights.share(against.accusers), weights.share(against.outOfReach));
   }
 
+  /** The time of the clears that await their lift, as found here or certified, or NEVER. */
+  public long waitingMillis(Prefix prefix) {
+    Lift lift = lifts.isEmpty() ? null : lifts.get(prefix);
+    QuorumTimes times = certified.of(prefix);
+    return Math.max(
+        lift == null ? NEVER : lift.quorumMillis,
+        times.hasWaitingLift() ? times.waitingMillis() : NEVER);
+  }
+
   /** Whether clears may long have been a quorum, and only logs out of reach could outdo them. */
   public boolean awaitsSeats(Prefix prefix) {
     Lift lift = lifts.get(prefix);

@@ -20,8 +20,14 @@ import repmesh.core.time.MeshClock;
  *
  * <p>An old block waits 2 s for a sign of newer claims, and then while those are on their way. A
  * certified one waits 10 s at most, or a node that stays late would block nothing.
+ *
+ * <p>A block that uncertified clears have outdone waits for their lift, at a fresh node too. The
+ * heal that completes its quorum also brings the logs for which they wait.
  */
 final class WithheldBlocks {
+  /** For the missing logs to spread, and then the lift. Longer, and nodes would differ. */
+  private static final long LIFT_MILLIS = 2 * Timing.SPREAD_MILLIS;
+
   /**
    * @param sinceMillis NEVER if it waits only for the weights
    */
@@ -32,20 +38,28 @@ final class WithheldBlocks {
   private final long startedUptimeMillis;
   private final Map<Prefix, Wait> waits;
 
+  /** Until when each waits for its lift. */
+  private final Map<Prefix, Long> outdone;
+
   WithheldBlocks(Certification certification, MeshClock clock, Salt salt) {
     this.certification = certification;
     this.clock = clock;
     startedUptimeMillis = clock.uptimeMillis();
     waits = new SaltedMap<>(salt);
+    outdone = new SaltedMap<>(salt);
   }
 
-  boolean isEmpty() {
-    return waits.isEmpty();
+  /** The node must not turn fresh before it has reviewed those. */
+  boolean hasOldNews() {
+    return !waits.isEmpty();
   }
 
   /** Takes the block that would begin now, if any, and tells whether it must wait. */
   boolean review(Prefix prefix, @Nullable Shown next, long nowMillis) {
     Wait earlier = waits.isEmpty() ? null : waits.remove(prefix);
+    if (!outdone.isEmpty()) {
+      outdone.remove(prefix);
+    }
     if (next == null) {
       return false;
     }
@@ -55,10 +69,13 @@ final class WithheldBlocks {
       sinceMillis =
           earlier == null || earlier.sinceMillis == NEVER ? foundMillis : earlier.sinceMillis;
     }
-    if (sinceMillis <= overUntilMillis(next.isLocal(), nowMillis)) {
+    if (sinceMillis > overUntilMillis(next.isLocal(), nowMillis)) {
+      waits.put(prefix, new Wait(sinceMillis, next.isLocal()));
+    } else if (isOutdone(next, nowMillis)) {
+      outdone.put(prefix, next.sinceMillis() + LIFT_MILLIS);
+    } else {
       return false;
     }
-    waits.put(prefix, new Wait(sinceMillis, next.isLocal()));
     return true;
   }
 
@@ -70,12 +87,26 @@ final class WithheldBlocks {
         visitor.accept(prefix);
       }
     });
+    outdone.forEach((prefix, untilMillis) -> {
+      if (untilMillis <= nowMillis) {
+        visitor.accept(prefix);
+      }
+    });
+  }
+
+  private boolean isOutdone(Shown next, long nowMillis) {
+    return next.quorumMillis() < certification.lifts().waitingMillis(next.prefix())
+        && nowMillis < next.sinceMillis() + LIFT_MILLIS
+        && isOfThisRun(next, nowMillis);
+  }
+
+  private boolean isOldNews(Shown next, long nowMillis) {
+    return next.quorumMillis() < nowMillis - Timing.PROMISE_MILLIS && isOfThisRun(next, nowMillis);
   }
 
   /** A block from before the start may be on the disk, and in the firewalls already. */
-  private boolean isOldNews(Shown next, long nowMillis) {
-    return next.quorumMillis() < nowMillis - Timing.PROMISE_MILLIS
-        && next.sinceMillis() > nowMillis - (clock.uptimeMillis() - startedUptimeMillis)
+  private boolean isOfThisRun(Shown next, long nowMillis) {
+    return next.sinceMillis() > nowMillis - (clock.uptimeMillis() - startedUptimeMillis)
         && !certification.attacks().isFromDisk(next.prefix());
   }
 

@@ -41,7 +41,7 @@ class LiftsInACutTest {
     post(mesh.seats(2, 5), Kind.CLEAR, PARTNER, 100);
     mesh.pass(20_000);
     assertThat(blocks(mesh.seat(0), PARTNER)).as("set-up").isFalse();
-    List<Prefix> enforced = watchQuorums();
+    List<Prefix> enforced = watchQuorums(mesh);
 
     List<SimulatedMachine> others = mesh.seats(0, 5);
     others.forEach(
@@ -52,6 +52,43 @@ class LiftsInACutTest {
 
     assertThat(enforced).doesNotContain(PARTNER);
     assertThat(isFresh(away) && blocks(away, ATTACKER) && !blocks(away, PARTNER)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000})
+  void aHealBeginsNoBlockThatWaitingClearsHaveOutdone(int healedLaterMillis) {
+    ScriptedMesh wide = ScriptedMesh.started(16);
+    Runnable first = wide.cut(wide.seats(11, 12));
+    Runnable rest = wide.cut(wide.seats(12, 16));
+    wide.pass(12_000);
+    accuse(wide.seats(8, 12), PARTNER);
+    wide.pass(5_000);
+    post(wide.seats(0, 4), Kind.CLEAR, PARTNER, 100);
+    wide.pass(15_000);
+    List<Prefix> enforced = watchQuorums(wide);
+
+    first.run();
+    wide.after(healedLaterMillis, rest);
+    wide.pass(2 * PROMISED_MILLIS);
+
+    assertThat(enforced).isEmpty();
+  }
+
+  @Test
+  void clearsThatGoOnWaitingHoldANewBlockBackOnlyForSeconds() {
+    ScriptedMesh wide = ScriptedMesh.started(16);
+    Runnable first = wide.cut(wide.seats(11, 12));
+    var _ = wide.cut(wide.seats(12, 16));
+    wide.pass(12_000);
+    accuse(wide.seats(8, 12), ATTACKER);
+    wide.pass(5_000);
+    post(wide.seats(0, 4), Kind.CLEAR, ATTACKER, 100);
+    wide.pass(5_000);
+
+    first.run();
+    wide.pass(PROMISED_MILLIS);
+
+    assertThat(wide.seats(0, 12)).allMatch(it -> blocks(it, ATTACKER) && isFresh(it));
   }
 
   @Test
@@ -74,13 +111,18 @@ class LiftsInACutTest {
         || type == MessageType.CERTIFICATE;
   }
 
-  private List<Prefix> watchQuorums() {
+  private static List<Prefix> watchQuorums(ScriptedMesh mesh) {
     var enforced = new ArrayList<Prefix>();
     mesh.world()
         .watch(
             new Watcher() {
               @Override
               public void foundAQuorum(SimulatedMachine machine, Prefix prefix) {
+                enforced.add(prefix);
+              }
+
+              @Override
+              public void blocked(SimulatedMachine machine, Prefix prefix) {
                 enforced.add(prefix);
               }
             });
