@@ -18,3 +18,9 @@
 **Cost.** Such a block is 4 s later. By the verdicts in reach it is not owed at all.
 
 **What is left.** If the other logs come over 4 s after the quorum, the block begins, marked `stale`, as any does whose lift waits.
+
+## The rest of that run
+
+Counted from the 200, its judge also had 625 late blocks and 5 late lifts at `fresh` nodes. One block in eight, and four of the lifts, were traced node by node. All were at three wiped nodes, for under half a second from their first `fresh` word. Their event streams were still re-sending their state, and their lists were right at that time.
+
+So that is the judge's fault, and it is open. To count a node as not `fresh` until the state has been re-sent would not do: its status can say `fresh` before the stream opens, and a stream that never ends its state would hide every wrong answer.

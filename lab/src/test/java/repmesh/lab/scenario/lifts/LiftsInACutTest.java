@@ -92,6 +92,20 @@ class LiftsInACutTest {
   }
 
   @Test
+  void andTheClearsOfLiarsAloneNotAtAll() {
+    ScriptedMesh wide = ScriptedMesh.started(16);
+    accuse(wide.seats(0, 3), ATTACKER);
+    wide.pass(2_000);
+    post(wide.seats(13, 16), Kind.CLEAR, ATTACKER, 100);
+    wide.pass(5_000);
+
+    accuse(wide.seats(3, 4), ATTACKER);
+    wide.pass(2_000);
+
+    assertThat(wide.members()).allMatch(it -> blocks(it, ATTACKER));
+  }
+
+  @Test
   void aQuorumThatBuildsUpSlowlyInACutIsEnforcedInTime() {
     var _ = mesh.cut(mesh.seats(4, 6));
     mesh.pass(12_000);
