@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""As full-room-scores-only-errors.py, but the seats without room confirm only the right verdicts, and another finds the errors.
+"""As full-room-scores-only-errors.py, but the seats without room confirm only the right verdicts, and others find the errors.
 
 control: the same without the flood. Right: the seat keeps a credibility of 1.
 """

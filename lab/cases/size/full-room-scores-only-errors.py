@@ -18,9 +18,9 @@ def confirm(node, outcome, names):
 
 
 def main(apart=False):
-    """apart: seven desks confirm the right verdicts, and a seat that has room finds the errors."""
+    """apart: six desks confirm the right verdicts, and two seats that have room find the errors. The flooder's own node refuses its echo."""
     nodes = Mesh(11).up()
-    victim, desks, liars = nodes[0], nodes[1:8 if apart else 5], nodes[9:]
+    victim, desks, liars = nodes[0], nodes[1:7 if apart else 5], nodes[9:]
     flooder = liars[0]
 
     def figures(of=victim):
@@ -29,11 +29,10 @@ def main(apart=False):
         own = prefixes(500_000, 60_000)
         parts = [own[i:i + 5000] for i in range(0, len(own), 5000)]
         # Confirmations come first, while they have no verdict to score and so pass the check of the room.
-        # A node lets 40,000 wait for their page at once.
-        codes = [code for half in (parts[:6], parts[6:]) for code in each(half, lambda part: confirm(flooder, "benign", part))]
+        taken = each(parts, lambda part: wait(60, lambda: confirm(flooder, "benign", part) == 200, 0.5) is not None)
         each(parts, lambda part: flooder.say("attack", part, 0.1))
-        say("the flood's posts:", codes)
-        need(codes.count(200) >= 10, "too little of the flood was taken")
+        say("the flood's posts:", taken)
+        need(sum(taken) >= 10, "too little of the flood was taken")
         time.sleep(20)
     # Each honest desk confirms real attackers, which a captured seat has accused as well.
     count = option("usual", 3900)
@@ -47,8 +46,9 @@ def main(apart=False):
     victim.say("attack", names, 0.7)
     time.sleep(1)
     for i, desk in enumerate(desks):
-        finder = nodes[8] if apart else desk
-        need(confirm(desk, "attack", right[i::len(desks)]) == 200 and confirm(finder, "benign", wrong[i::len(desks)]) == 200, "a desk was refused")
+        need(confirm(desk, "attack", right[i::len(desks)]) == 200, "a desk was refused")
+        for finder in nodes[7:9] if apart else [desk]:
+            need(confirm(finder, "benign", wrong[i::len(desks)]) == 200, "a desk was refused")
     time.sleep(10)
     say("every honest confirmation has its 200. Before the echo:", figures())
     if "noecho" not in sys.argv:
