@@ -31,8 +31,13 @@ slow-is-not-fresh was only the benchmark's. The others go by each answer's own m
 
 [heal-enforces-lifted-quorum](bugs/heal-enforces-lifted-quorum.md), in 4 of 90 seeds. And [suspension-revives](bugs/suspension-revives.md), which is open, in the one seed of the suite that had been picked for it.
 
-Two judges asked too much, and now ask less:
+The suite's seeds then showed [jam-outlasts-its-end](bugs/jam-outlasts-its-end.md), by an older rule.
 
+My first form of the new check took every node for cut off between two looks, and so let its own plant pass. The second failed a lone node that dropped a quorum whose honest accusers it had never heard.
+
+Four older rules asked too much, and now ask less:
+
+- `Reach` kept a retired node connected for good, and `FreshnessCheck` did not see a restart between two looks.
 - `CustodyCheck` demanded a retired key's unacknowledged page if over *f* seats kept it. In `any-roster`, seed 18, those had inherited it from an island that the closing never heard. Only seats that stored it in reach of most, before the retirement, now count.
 - `lab/cases/record` held every node to an uncertified quorum that a node had listed, still `fresh`, in the first seconds of a cut. It also wanted an island's quorum certified at the moment of the heal. That now has 10 s.
 
@@ -42,6 +47,20 @@ In `outgrown-roster` the liars never misled their victim. They had taken the new
 They now start from snapshots of the old term, and in that scenario play no other trick. They get one second with the victim, since in two they make it `fresh`, which is [a limit](../docs/limits.md#time-and-rosters). The figure `misled` says whether it took their block.
 
 `block-at-some-nodes` rightly names `CERTIFIED_IS_NEVER_LOST`. A node that lacks a certified block breaks that and the agreement at the same look, and that one is asked first.
+
+## Runs
+
+All had three cores, which other work shared, and 7 nodes unless it says otherwise. They were made on several commits of one evening.
+
+| run | result |
+|---|---|
+| `check.py cuts`, `mixed`, `restarts`, `roster`; `./repmesh check --nodes 8`; 220 s of `lab/cases/record` | passed, the last after the two corrections above |
+| `check.py expiry`, and `policy` with 9 nodes, side by side on full cores | **Failed,** with 503s and slow returns. Nine nodes that start at once were `syncing` for up to 18 s beyond their 20 |
+| the same `expiry` | **Failed `no_false_lift`, by an older rule.** An island's uncertified quorum ended at the heal, since one of its two verdicts had expired meanwhile. It was never due, and [the limits](../docs/limits.md#after-an-outage-of-all) have it. The rule is unchanged, so this will fail again |
+| `scripts/planted` | All 52 apply and compile. The four new ones and five others were played, on a few seeds each, and caught |
+| the cases `entry-format-misdocumented` and `long-absent-seat-stops-start` | Rewritten, and hold, as do their controls. Their bugs were not planted again |
+| `log-tail-is-head`, `stale-policy-passes-for-empty`, `slow-reads-freeze-node` | held, unchanged |
+| `allowlist-change-stalls-core` | **Not reached** in 8 minutes on full cores |
 
 ## Left as it was
 
