@@ -34,10 +34,11 @@ import repmesh.node.logbook.Logbook;
 /**
  * One client's requests, answered in the order they came.
  *
- * <p>A POST runs as soon as it is read, so that pipelined verdicts share a page. A GET runs when
- * all before it are answered, so it sees their effect, and one long answer is held at a time.
- * Nothing behind a GET is parsed until it is answered, so a client that may only read has one
- * request in memory at a time.
+ * <p>A POST runs as soon as it is read, so that pipelined verdicts share a page. But it waits for
+ * earlier ones of another route, since only a route keeps its own in order. A GET runs when all
+ * before it are answered, so it sees their effect, and one long answer is held at a time. Nothing
+ * behind a GET is parsed until it is answered, so a client that may only read has one request in
+ * memory at a time.
  *
  * <p>While a client has several posts unanswered, its next ones gather for a {@link PostPause}.
  */
@@ -64,6 +65,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final long number = COUNT.incrementAndGet();
   private final RequestDecoder decoder = new RequestDecoder(this::nextInput, this::throttle);
   private final ArrayDeque<Exchange> unanswered = new ArrayDeque<>();
+  private final ArrayDeque<Exchange> postsToRun = new ArrayDeque<>();
+  private @Nullable Route lastPosted;
   private @Nullable Exchange incoming;
   private @Nullable Source streaming;
   private boolean showedToken;
@@ -130,7 +133,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       incoming = null;
       exchange.endBody();
       if (exchange.isPost()) {
-        exchange.run();
+        postsToRun.add(exchange);
+        runPosts();
       } else {
         sendSoon();
       }
@@ -167,6 +171,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   public void channelInactive(ChannelHandlerContext context) {
     unanswered.forEach(Exchange::close);
     unanswered.clear();
+    postsToRun.clear();
     streaming = null;
   }
 
@@ -209,6 +214,19 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     ChannelHandlerContext socket = channel.pipeline().firstContext();
     if (socket != null) {
       socket.close();
+    }
+  }
+
+  private void runPosts() {
+    while (!postsToRun.isEmpty()) {
+      Route route = postsToRun.element().awaitedRoute();
+      if (route != null && !route.equals(lastPosted)) {
+        if (unanswered.stream().anyMatch(Exchange::isRunning)) {
+          return;
+        }
+        lastPosted = route;
+      }
+      postsToRun.remove().run();
     }
   }
 
@@ -309,6 +327,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void send() {
     sendScheduled = false;
+    runPosts();
     while (channel.isActive() && channel.isWritable() && !unanswered.isEmpty()) {
       if (!sendFirst(unanswered.element())) {
         break;

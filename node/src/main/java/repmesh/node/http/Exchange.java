@@ -173,6 +173,15 @@ final class Exchange {
     return step == Step.READING;
   }
 
+  boolean isRunning() {
+    return step == Step.RUNNING;
+  }
+
+  /** The route for which it waits, or null if it has run or is refused. */
+  @Nullable Route awaitedRoute() {
+    return step == Step.WAITING && match != null ? match.route() : null;
+  }
+
   /** Whether its route has it, and ought to answer within seconds. */
   boolean expectsAnswer() {
     return step == Step.RUNNING && !isLengthy;
