@@ -15,3 +15,9 @@
 **What is left** is [a limit](../../docs/limits.md#of-pooling). A fork before the certificate undoes a renewal, as it does a `local` block. A node that hears of the fork first has the same evidence as if the forker had never voted, and must not count it. The liar gains nothing over that.
 
 **Tests.** `QueuedRenewalsTest.aRenewalThatOutdatesAClearGoesAheadOfTheQueue`. The case `size/renewal-lost.py` retires the accuser.
+
+## The fix let one seat fill the room for blocks
+
+**Found by** a model that wrote none of the code, trying to break it. One seat of seven cleared 3,000 busy blocks each second, so every renewal went ahead, and the claims filled that room eight times as fast as before. That would have been 92% in 70 minutes, where new prefixes get 429.
+
+Renewals now go ahead only while claims take under a quarter of the room. So liars can bring the old wait back, and the bug stays open. To let each prefix go ahead once in a wait would let them use that once up too. No test covers the bound.

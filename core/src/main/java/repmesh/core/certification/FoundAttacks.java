@@ -103,6 +103,7 @@ public final class FoundAttacks {
 
   private long firstEndMillis = Long.MAX_VALUE;
   private int weighing;
+  private int mostContested = CONTESTED_PER_CLAIM;
   private long talliedOverdrafts;
 
   FoundAttacks(
@@ -307,6 +308,11 @@ public final class FoundAttacks {
     step();
   }
 
+  /** Every claim is kept for a hold, so one seat that clears busy blocks could fill their room. */
+  void letRenewalsGoAhead(boolean hasRoom) {
+    mostContested = hasRoom ? CONTESTED_PER_CLAIM : 0;
+  }
+
   /** A seat that goes beyond its share of the evidence takes back its oldest votes. */
   void tick(long overdrafts) {
     if (overdrafts != talliedOverdrafts) {
@@ -353,7 +359,7 @@ public final class FoundAttacks {
   }
 
   private Stream<Prefix> renewalsToClaim(long share) {
-    var first = new SaltedSet<>(contested.stream().limit(CONTESTED_PER_CLAIM).toList(), salt);
+    var first = new SaltedSet<>(contested.stream().limit(mostContested).toList(), salt);
     return Stream.concat(
         first.stream(), renewals.keySet().stream().limit(share).filter(it -> !first.contains(it)));
   }
