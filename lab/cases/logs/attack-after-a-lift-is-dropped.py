@@ -3,7 +3,7 @@
 The second sends a SYN flood, all of it after the clears. The node returns. Right (promise 206; sensor.md: "An attack that goes on is reported again as soon as
 its new records suffice"; promise 40): both are reported. control: the node returns before the later attacks."""
 import json, time
-from sensors import Sensor, net, state
+from honeypots import Sensor, net, state
 from rig import CONTROL, Mesh, Node, need, run, say, wait
 
 VISITOR, FLOODER = "45.1.1.7", "45.1.2.7"

@@ -2,7 +2,7 @@
 """A node is cut off, and nothing restarts. 40,000 prefixes visit its sensor's honeypot within 10 s. There is no lift anywhere. Right (the brief: a cut-off node "keeps making
 local decisions"; promise 40: "`local` at 0.95 from the node's own sensor, acknowledged or not"): all become `local`. control: 2,000 prefixes."""
 import time
-from sensors import Sensor, state
+from honeypots import Sensor, state
 from rig import CONTROL, Mesh, need, prefixes, run, say, wait
 
 HOSTS = [p[:-4] + "7" for p in prefixes(0, 2_000 if CONTROL else 40_000)]

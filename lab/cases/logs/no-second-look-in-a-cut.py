@@ -3,7 +3,7 @@
 Right (promise 124: "Each side of a cut pools and enforces its own quorums"; promise 209): it reports them, which makes a `local` block.
 control: the failures come after the watch."""
 import json, time
-from sensors import Sensor, net, state
+from honeypots import Sensor, net, state
 from rig import CONTROL, Mesh, each, need, run, say, wait
 
 HOST = "45.1.1.7"

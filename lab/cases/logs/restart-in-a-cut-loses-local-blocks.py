@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """A node is cut off, and restarts. Its sensor sees a honeypot visit meanwhile. There is no lift anywhere. Right (the brief: a cut-off node "keeps making local decisions";
 promise 40: "`local` at 0.95 from the node's own sensor, acknowledged or not"): the visitor is `local`. control: it comes after the restart."""
-from sensors import Sensor, state
+from honeypots import Sensor, state
 from rig import CONTROL, Mesh, need, run, say, wait
 
 HOST = "45.1.1.7"

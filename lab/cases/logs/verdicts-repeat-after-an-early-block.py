@@ -2,7 +2,7 @@
 """One prefix floods a site for 45 s. Three other sites' weak verdicts make it `early` there, and that runs out while the flood goes on (a hold of 15 s, to be quick).
 Right (sensor.md: a lasting attack is renewed every 5 minutes, and once after a block's end): a few verdicts. control: no early tier."""
 import json, time
-from sensors import Sensor, net, state
+from honeypots import Sensor, net, state
 from rig import CONTROL, Mesh, need, run, say, wait
 
 HOST = "45.1.1.7"

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -95,13 +97,25 @@ class NftablesRepairIT {
       edge.block("198.51.100.0/24");
       Mesh.within(Mesh.PROMISED).until(() -> ruleset().contains("198.51.100.0 "));
       edge.kill();
-      Process monitor = new ProcessBuilder("nft", "monitor", "new", "elements").start();
+      Path heard = Files.createTempFile("nft-monitor", "");
+      Process monitor =
+          new ProcessBuilder("nft", "monitor", "new", "elements")
+              .redirectOutput(heard.toFile())
+              .start();
       try {
+        Namespace.shell("nft 'add table ip probe; add set ip probe s { type ipv4_addr; }'");
+        Mesh.within(Duration.ofSeconds(30))
+            .until(() -> {
+              Namespace.shell("nft 'flush set ip probe s; add element ip probe s { 192.0.2.1 }'");
+              return Files.readString(heard).contains("probe");
+            });
         edge.start();
-        assertThat(monitor.inputReader().lines().filter(it -> it.contains("_spare")).findFirst())
-            .hasValueSatisfying(line -> assertThat(line).contains("timeout 1h"));
+        Mesh.within(Duration.ofSeconds(30))
+            .untilAsserted(
+                () -> assertThat(heard).content().containsPattern("_spare .*timeout 1h"));
       } finally {
         monitor.destroyForcibly();
+        Files.delete(heard);
       }
     }
   }

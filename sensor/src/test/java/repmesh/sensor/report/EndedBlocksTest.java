@@ -258,12 +258,15 @@ class EndedBlocksTest {
     assertThat(fail(20, now(), detectors::see)).as("an attack that goes on").hasSize(1);
   }
 
-  @Test
-  void butNotIfTheyCameInTheSecondOfALiftThatWasKnown() {
+  @ParameterizedTest
+  @CsvSource({"1,0", "100,5"})
+  void butNotIfTheyCameInTheSecondOfALiftThatWasKnown(int afterMillis, int driftMillis) {
     long liftedMillis = beforeMillis / 1_000 * 1_000 + 500;
     detectors.endedBlocks().lifted(NETWORK, liftedMillis);
-    assertThat(fail(20, liftedMillis + 100, detectors::see)).hasSize(1);
-    detectors.endedBlocks().heardTime(beforeMillis, beforeMillis + 5, beforeMillis + 6);
+    assertThat(fail(20, liftedMillis + afterMillis, detectors::see)).hasSize(1);
+    detectors
+        .endedBlocks()
+        .heardTime(beforeMillis, beforeMillis + driftMillis, beforeMillis + driftMillis);
     assertThat(detectors.isLifted(NETWORK, Category.SCAN, now())).isFalse();
   }
 
@@ -276,13 +279,14 @@ class EndedBlocksTest {
       interventions =
           "{'kind':'lift','since':'%s'}".formatted(Instant.ofEpochMilli(now() + meshAheadMillis));
     }
-    follow(isLift ? List.of() : List.of("block", "none"));
-    assertThat(alert(beforeMillis)).isEmpty();
+    try (var _ = followerOf(isLift ? List.of() : List.of("block", "none"))) {
+      assertThat(alert(beforeMillis)).isEmpty();
 
-    interventions = "";
-    meshAheadMillis = 0;
-    follower().close();
-    assertThat(alert(beforeMillis)).hasSize(1);
+      interventions = "";
+      meshAheadMillis = 0;
+      awaitANewPoll();
+      assertThat(alert(beforeMillis)).hasSize(1);
+    }
   }
 
   @ParameterizedTest
@@ -341,12 +345,14 @@ class EndedBlocksTest {
     fail(18, beforeMillis, detectors::see);
     decision = "{'state':'watch'}";
     isStale = true;
-    follow(List.of("watch"));
-    assertThat(detectors.answerTheMesh(now())).isEmpty();
+    try (var _ = followerOf(List.of("watch"))) {
+      long nowMillis = now();
+      assertThat(detectors.answerTheMesh(nowMillis)).isEmpty();
 
-    isStale = false;
-    follower().close();
-    assertThat(detectors.answerTheMesh(now())).hasSize(1);
+      isStale = false;
+      awaitANewPoll();
+      assertThat(detectors.answerTheMesh(nowMillis)).hasSize(1);
+    }
   }
 
   @ParameterizedTest
@@ -394,12 +400,22 @@ class EndedBlocksTest {
 
   /** Until the follower has heard all, which shows when it asks for more. */
   private void follow(List<String> last) throws InterruptedException {
+    followerOf(last).close();
+  }
+
+  private NodeFollower followerOf(List<String> last) throws InterruptedException {
     streams.add(last);
-    try (var _ = follower()) {
-      await()
-          .atMost(PATIENCE)
-          .until(() -> emptyStreams.get() > 0 && !detectors.secondLook().hasQuestions());
-    }
+    NodeFollower follower = follower();
+    await()
+        .atMost(PATIENCE)
+        .until(() -> emptyStreams.get() > 0 && !detectors.secondLook().hasQuestions());
+    return follower;
+  }
+
+  /** Until one that began from now on has been taken in. */
+  private void awaitANewPoll() {
+    int before = polls.get();
+    await().atMost(PATIENCE).until(() -> polls.get() > before + 2);
   }
 
   /** Like a node, it sends events again until a request names the last of them. */
