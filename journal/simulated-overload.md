@@ -48,3 +48,18 @@ After the fixes of the time, the first 130 of those ran again, on other paths. O
 Without overload, `--scenario long-sleep --nodes 5` fails seeds 8200014 and 8200019, before those fixes and after. In both the only keepers were suspended unawares for over 10 minutes, and the mesh goes on by their time. A `fresh` node then shows as `local` a block whose certificate is overdue by the real time, or one that has ended by it. By reading, that is [the limit of unreported suspensions](../docs/limits.md#time-and-rosters), which the judge does not excuse there. That reading was [half wrong](bugs/local-after-a-long-sleep.md).
 
 In an earlier form of the scenario, two connected nodes of 76 differed on a lift for 10 s. That run was not kept.
+
+## A later sweep
+
+400 new seeds of `--scenario overload` ran with 3 to 7 founders, under the judge that [holds `stale` nodes to the promises](stale-is-no-excuse.md). Six failed, and none by a `fresh` node's lists. 200 ran near `5bc3797e`, 160 on a draft of `3f60bccd`, and 40 on `2a5a2c42`. The aim of 1,000 that pass is not met.
+
+| seed | founders | what | at `2a5a2c42` |
+|---|--:|---|---|
+| 9300278 | 3 | A new key on a link of 2.5 kB/s, with two of five seats away, begins a block 30 s after its lift. It holds only old claims, and no seat names newer ones to it within [its wait](bugs/far-behind-blocks.md) | Fails likewise |
+| 9400037 | 3 | A block begins again after its end. By reading that is the judge: a new accusation was being retried, and its page was on no disk yet | Fails |
+| 9300000 | 5 | A roster waits for seats that lost power during the change, and all are `stale` | Fails |
+| 9300195 | 7 | A roster waits for over 40 s after two new seats, a full disk and an outage. Not traced | Not run |
+| 9300123 | 4 | All turn `stale` while one of three seats is cut off and two are scheduled. Not traced | Passes, which may be by another path |
+| 9300243 | 3 | A node is `stale` after 20 s, while one seat of three is starved. Not traced | Fails |
+
+Seeds 7900339 and 7900471 still fail there, by a 503 and by a roster that waits. Neither is traced.

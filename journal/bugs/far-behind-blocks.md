@@ -21,9 +21,9 @@ That left a node that gets no certificate for 10 s, and the moment before the fi
 [Earlier attempts](../blocks-left-open.md#lifted-blocks-return) failed in two ways. They withheld every block for as long as the node was behind, so now a certified one waits 10 s at most. And they showed the block as the node caught up, between its certificate and its lift, so now each waits at least 2 s.
 Where most seats are late a node does not count as trailing. The certificates are then as late as it is, and `local` is all that blocks.
 
-**Test.** `LateLiftsTest.oneThatStaysBehind…`, which fails for each of its three speeds if certified blocks do not wait. The case is `decisions/pause-begins-lifted-block.py`.
+**Test.** `LateLiftsTest.oneThatStaysBehind…`, which fails for each of its three speeds if certified blocks do not wait. The case is `decisions/pause-begins-lifted-block.py`, which held in five rounds of five. The wait after a heal may have been enough for that case: it was not run on that alone.
 
-**Cost.** A block whose claim is already over 10 s old at a node begins up to 10 s later there. After the pause, the true blocks took 1.1 to 1.6 s, where they took 0.9 to 1.2 on other load. A current node pays nothing.
+**Cost.** A block whose claim is already over 10 s old at a node begins up to 10 s later there. After the pause, the true blocks took 0.6 to 1.6 s, where they took 0.9 to 1.2 on other load. A current node pays nothing.
 
 ## What the large runs counted
 
@@ -31,4 +31,6 @@ A run of 100 nodes with a restart of all had four false blocks and a missing one
 
 ## What is left
 
-A node that stays over 10 s behind, and reads a lift over 10 s after its block, still begins that block. Until then it has the same frames as if nobody had cleared, and the block were long overdue. `LateLiftsTest.oneThatIsFarBehindCan…` shows that.
+A node that stays over 10 s behind, and reads a lift over 10 s after its block, still begins that block. Until then it has the same frames as if nobody had cleared, and the block were long overdue. `LateLiftsTest.oneThatIsFarBehindCan…` shows that. So can a new key that has fetched only old claims: [seed 9300278](../simulated-overload.md#a-later-sweep).
+
+The wait does not cover the policy. A tester once saw a thawed node show for 0.9 s, marked `stale`, a block that `policy lift` had ended.
