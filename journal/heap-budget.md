@@ -53,7 +53,7 @@ Real nodes with the heap of 1 GiB, on three crowded cores. One run each.
 
 Ten times the load at which refusals begin was not run.
 
-**Age.** The growth in the last run ends when the history's floor begins to move: after 14 minutes there, and 73 by default. Until then ended blocks and all claims are kept, which is the likely cause of the 775 MiB that was still growing at minute 72 of a longer run. Only request keys and the ring of events grow further, to 20 and 26 MB. No run went beyond 73 minutes.
+**Age.** The growth in the last run ends when the history's floor begins to move: after 14 minutes there, and 73 by default. Until then ended blocks and all claims are kept, which is the likely cause of the 775 MiB that was still growing at minute 72 of a longer run. Only request keys and the ring of events grow further, to 20 and 26 MB. At `c70dadfb`, seven nodes on 1 GiB were offered 2 million attackers for 80 minutes (`leads/two-million-attackers-for-80-minutes.py`, one run on shared cores). None exited, and all were `fresh` at each look, five minutes apart, and at the end. They held at most 670,000 blocks and refused the rest, the room peaked at 102%, and it fell to 78% as the first blocks ended.
 
 ## What is left
 

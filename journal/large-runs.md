@@ -64,6 +64,7 @@ A tenth of the seats collude and are `--selfish`, and a guest joins for every fi
 | 20 | `44b542f8` and `4673ba61` | 100, 13 | 0.9; 4.8 | 2.5 | | **broken** only by the time to `fresh`: 20.3 and 25.9 s | 14 |
 | 21 | `26f0dbbd` | 500, 64 | 3.4; 33 | 22 | 0.47 calm, 0.89 in a start | **broken:** 5,980 late blocks, 7 missing, 12 false, 540 lifted, 16 late lifts. Three outages took over 20 s | 78 |
 | 22 | `9d514ca2` | 100, 13; rate 450, four restarts | | | | not judged | 15 |
+| 23 | `8a778073` | 100, 25 | 0.9; 2.1 | 2.3 | 0.25 calm, 1.2 in a start | **broken** by one node, which took 20.9 s to be `fresh` | 28 |
 
 Counted from the 200, no breach of runs 2 and 4 was at a node that said `fresh`. That count is a lower bound: a node that takes over 3 s to give its status counts as not fresh. [Where run 4's time went](where-the-time-goes.md).
 
@@ -191,15 +192,16 @@ Starting its 200 machines took 69 of its 199 core-hours, and the 52 s of waiting
 
 From run 18 on the judge [excuses a node for 20 s](bugs/judge-assumes-fresh.md), and not for two minutes. Runs 19 to 22 were of builds that also printed each step of a start. No run lost an entry, or left one unacknowledged.
 
-| until all are `fresh`, s | promised | run 18: 100, 0.8 core each | run 20: 100, 1 core | run 21: 500, 1 core |
-|---|--:|--:|--:|--:|
-| a site has its power back | 20 | 24.0 | 20.3 | 35.2 |
-| a cut of 30% is healed | 10 | 16.3 | 8.8 | 16.9 |
-| a wiped node starts | 20 | 36.4 | 6.5 | 17 for half, and one not before the restart of all |
-| all start | 20 | 36.3 | 25.9 | 46 for most, and 100 for the last |
+| until all are `fresh`, s | promised | run 18: 100, 0.8 core each | run 20: 100, 1 core | run 21: 500, 1 core | run 23: 100, 2 cores |
+|---|--:|--:|--:|--:|--:|
+| a site has its power back | 20 | 24.0 | 20.3 | 35.2 | 10.5 |
+| a cut of 30% is healed | 10 | 16.3 | 8.8 | 16.9 | 5.2 |
+| a wiped node starts | 20 | 36.4 | 6.5 | 17 for half, and one not before the restart of all | 6.0 |
+| all start | 20 | 36.3 | 25.9 | 46 for most, and 100 for the last | 15 for half, and 20.9 for the last |
 
 - **Run 18's cut and wipe were not short of CPU.** The history came in small batches, and a node's own log waited behind all other gaps. `4673ba61` cures both. Run 20 also had a quarter more CPU, so it shows no cure alone.
 - **A start is.** [Its steps, and what was tried](restart-of-all.md).
+- **Run 23's last two nodes shared a machine,** on which every node was slow to listen. Why they then took 3 s longer than its others is not traced.
 - **Run 21's heal made the larger side `stale` too,** for some seconds.
 - Counted from the 200, runs 18 and 20 had no breach at a `fresh` node. Run 21 had 632. Of those, 625 late blocks and 5 late lifts were at three wiped nodes, for under half a second each, while their streams still sent their state again. Their lists were right. One in eight of those blocks was traced. The other two were real: a heal showed two cleared blocks for up to 0.6 s.
 - The missing and false blocks of run 18 go once the retried clears count from their 200, but for one lift that was 2 s old at the kill and came back at `stale` nodes.

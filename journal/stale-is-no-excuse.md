@@ -71,3 +71,13 @@ All had three cores, which other work shared, and 7 nodes unless it says otherwi
 - **The rig's seats** still vote alike, and never pull or run late.
 - **`large` has no heap limit,** since a node now refuses a heap that is too small for its roster. The random seeds have retentions and interventions by now.
 - **Eased tests.** The hard upgrades are known bugs with cases, and `retention.py` follows a changed promise. The case `burst-in-a-bare-majority` still takes 270 s for its burst of 60.
+
+## What a reader found
+
+A model that wrote none of these changes read them. These are not mended:
+
+- Seed 960568's test accepts the failure of [suspension-revives](bugs/suspension-revives.md), so the rest of that seed is not judged.
+- `EnforcementCheck.quorumEnded` excuses any uncertified quorum that a cut-off node drops, also if it had heard all the accusers.
+- `HoldCheck.recalledSinceMillis` allows an earlier roster for every prefix while many seats start, and not only for those that they vouched for.
+- The benchmark starts a node's 20 s anew at any other node's fault.
+- `CaptureScript.outgrow` leaves the liars alone with their victim for 1 s, where it was 10.

@@ -45,6 +45,8 @@ async def story(mesh: rig.Mesh) -> int:
             await asyncio.sleep(35)
             print("after its restart:", last[stuck[0].i])
             return 1
+    for task in tasks:
+        task.cancel()
     return 0
 
 

@@ -43,7 +43,7 @@ class SizingCommandTest {
 
   /** The MiB are those for evidence in docs/sizing.md, and the cores its advice. */
   @ParameterizedTest
-  @CsvSource({"40, 512, 1", "100, 1210, 1", "300, 2952, 2", "1000, 4117, 2", "3000, 11632, 4"})
+  @CsvSource({"40, 512, 2", "100, 1210, 2", "300, 2952, 2", "1000, 4117, 2", "3000, 11632, 4"})
   void aNodeStartsOnTheMachineThatIsPrintedThoughItsKernelTakesSome(
       int seats, long evidenceMib, int cores) {
     String text = inThisProcess("sizing", "--seats", seats).succeeds().out();

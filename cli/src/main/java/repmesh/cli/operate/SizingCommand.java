@@ -28,6 +28,9 @@ public final class SizingCommand implements Runnable {
   private static final int CORES_IN_AN_OUTAGE = 4;
   private static final int TRAFFIC_IN_AN_OUTAGE = 6;
 
+  /** The compilers take as much as the node then: journal/restart-of-all.md. */
+  private static final int CORES_IN_A_START = 2;
+
   /** {@code diskGb} is null if logs are kept for good. */
   record Estimate(
       int seats,
@@ -117,7 +120,7 @@ public final class SizingCommand implements Runnable {
                 Locale.ROOT,
                 "%.2f in use; %.0f with room for an outage",
                 it.cores,
-                Math.ceil(CORES_IN_AN_OUTAGE * it.cores)))
+                Math.ceil(Math.max(CORES_IN_A_START, CORES_IN_AN_OUTAGE * it.cores))))
         .row(
             "memory",
             String.format(

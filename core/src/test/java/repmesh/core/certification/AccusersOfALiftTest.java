@@ -61,7 +61,9 @@ class AccusersOfALiftTest {
     late.show(_ -> true, attackMillis, Story.verdict(Kind.ATTACK, TARGET));
     story.mesh.run(500);
 
-    story.always(3_000, node -> node.core().decisions().isInDoubt(TARGET));
+    // The block first waits for the lift, so it may not be listed yet.
+    story.always(5_000, node -> !Story.lists(node) || node.core().decisions().isInDoubt(TARGET));
+    story.always(3_000, node -> Story.lists(node) && node.core().decisions().isInDoubt(TARGET));
   }
 
   private void clearWhileThreeAreDown() {

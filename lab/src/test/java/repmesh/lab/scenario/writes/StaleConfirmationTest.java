@@ -89,13 +89,15 @@ class StaleConfirmationTest {
     var twelve = ScriptedMesh.started(12);
     SimulatedMachine writer = twelve.seat(0);
     twelve.pass(5_000);
-    twelve.seats(7, 12).forEach(it -> Tampering.sendOnly(it, MessageType.RECEIPT));
     twelve.world().network().setSlower(slowerMillis);
     var verdicts = new TreeMap<Integer, Outcome>();
     var confirmations = new ArrayList<Outcome>();
     int posted = 0;
     for (; posted < 300 && isFresh(writer); posted++) {
       int index = posted;
+      if (index == 20) {
+        twelve.seats(7, 12).forEach(it -> Tampering.sendOnly(it, MessageType.RECEIPT));
+      }
       String key = index % 2 == 0 ? "key-" + index : null;
       writer.ask(node -> node.post(List.of(verdict(index)), key, it -> verdicts.put(index, it)));
       writer.ask(node -> node.post(List.of(BENIGN), null, confirmations::add));
@@ -114,7 +116,9 @@ class StaleConfirmationTest {
             posted
                 + (int)
                     confirmations.stream().filter(Outcome.Acknowledged.class::isInstance).count());
-    assertThat(confirmations).hasSize(posted);
+    assertThat(confirmations)
+        .hasSize(posted)
+        .hasAtLeastOneElementOfType(Outcome.Acknowledged.class);
     verdicts.forEach((index, outcome) -> {
       long seq = log.indexOf(verdict(index)) + 1L;
       assertThat(outcome).isEqualTo(new Outcome.Acknowledged(seq, seq));
