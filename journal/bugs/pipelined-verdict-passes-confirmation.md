@@ -11,3 +11,5 @@
 **Cost.** A client that pipelines both kinds in turn waits for an answer at each change.
 
 **Test.** `ServerTest.aPipelinedPostWaitsForThoseBeforeItThatTookAnotherRoute`, and the case of that name.
+
+**What is left,** by another model's reading: a held confirmation gets its 503 after 4.5 s, and waits on until 10 s. The verdict behind it then runs, and may be logged first.

@@ -20,4 +20,4 @@
 
 **Found by** a model that wrote none of the code, trying to break it. One seat of seven cleared 3,000 busy blocks each second, so every renewal went ahead, and the claims filled that room eight times as fast as before. That would have been 92% in 70 minutes, where new prefixes get 429.
 
-Renewals now go ahead only while claims take under a quarter of the room. So liars can bring the old wait back, and the bug stays open. To let each prefix go ahead once in a wait would let them use that once up too. No test covers the bound.
+Renewals now go ahead only while claims take under a quarter of the room. So liars can bring the old wait back, and the bug stays open. To let each prefix go ahead once in a wait would let them use that once up too. No test covers the bound, and a run of 4 minutes on real nodes ended at 22% of the room, short of it.

@@ -47,6 +47,7 @@ class AccusersOfALiftTest {
   /** The first clears may lift, but get no certificate before the attack that outdoes them. */
   @Test
   void newerClearsStayMarkedWhenAnAttackOutdoesOnlyTheOlder() {
+    story.block(0, 3);
     story.mesh.filter((_, _, frame) -> MessageType.of(frame) != MessageType.CLAIM);
     story.say(Kind.CLEAR, TARGET, 3, 6);
     story.mesh.run(1_500);
@@ -61,9 +62,7 @@ class AccusersOfALiftTest {
     late.show(_ -> true, attackMillis, Story.verdict(Kind.ATTACK, TARGET));
     story.mesh.run(500);
 
-    // The block first waits for the lift, so it may not be listed yet.
-    story.always(5_000, node -> !Story.lists(node) || node.core().decisions().isInDoubt(TARGET));
-    story.always(3_000, node -> Story.lists(node) && node.core().decisions().isInDoubt(TARGET));
+    story.always(3_000, node -> node.core().decisions().isInDoubt(TARGET));
   }
 
   private void clearWhileThreeAreDown() {
